@@ -1,5 +1,7 @@
 # The original of a copied store served without acknowledged writes
 
+Release 0.3.0 [replaces](copied-store-confirmation.md) rules 2 and 4 of this fix, and closes its open cases for copied files.
+
 ## Who found it
 
 A test of [cloned daemons](cloned-daemons.md) on a real cluster. An independent tester (a model) found the outdated copy.

@@ -16,6 +16,7 @@ struct NodeArguments {
   Duration duration = 1h;
   bool is_wait_skipped = false;
   bool is_forced = false;
+  bool selects_all_copies = false;
 };
 
 Result<> change_nodes(const CommandContext& context, const NodeArguments& arguments,
@@ -99,7 +100,23 @@ Result<> run_remove(const CommandContext& context, const NodeArguments& argument
   });
 }
 
-Result<> run_confirm_move(const CommandContext& context, const NodeArguments& arguments) {
+Result<> run_confirm_move(const CommandContext& context, const NodeArguments& given_arguments) {
+  NodeArguments arguments = given_arguments;
+  if (arguments.selects_all_copies) {
+    const Result<proto::ClusterStatus> status = context.fetch_status();
+    if (!status) {
+      return tl::unexpected(status.error());
+    }
+    for (const proto::NodeInfo& node : status->nodes()) {
+      if (node.has_unconfirmed_copy()) {
+        arguments.names.push_back(node.name());
+      }
+    }
+    if (arguments.names.empty()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "no copied store is waiting; start the nodes first");
+    }
+  }
   return change_nodes(context, arguments, proto::ChangeNodes::CONFIRM_MOVE).map([&] {
     print_changed_names(context.is_json, "confirmed", arguments.names, "node");
   });
@@ -136,10 +153,15 @@ void add_node_commands(CLI::App& group, CommandContext& context) {
   CLI::App& ok_to_stop = add_command(
       "ok-to-stop", "Fail unless every group keeps two copies without these nodes", run_ok_to_stop);
 
-  for (CLI::App* command : {&drain, &maintenance, &resume, &remove, &confirm_move, &ok_to_stop}) {
+  for (CLI::App* command : {&drain, &maintenance, &resume, &remove, &ok_to_stop}) {
     command->footer("");
     command->add_option("NAME", arguments->names)->required()->check(make_name_validator());
   }
+  CLI::Option_group& copies = *confirm_move.footer("")->add_option_group("Nodes");
+  copies.add_option("NAME", arguments->names)->check(make_name_validator());
+  copies.add_flag("--all", arguments->selects_all_copies,
+                  "Every node whose copied store is waiting");
+  copies.require_option(1);
   drain.add_flag("--no-wait", arguments->is_wait_skipped, "Return once the drain has started");
   add_duration_option(maintenance, "--duration", arguments->duration,
                       "Time after which an absent node is rebuilt (default: 1h)");

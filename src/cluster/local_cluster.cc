@@ -221,7 +221,9 @@ Result<LocalCluster> LocalCluster::start_cluster(const std::filesystem::path& di
           .and_then([&] { return start_processes(*layout, {{ProcessRole::kEtcd}}, started_ids); })
           .and_then([&] { return start_processes(*layout, ids, started_ids); })
           .and_then([&] {
-            return options.is_control_plane_only ? Result<>{} : wait_until_serving(*layout);
+            return options.is_control_plane_only
+                       ? Result<>{}
+                       : wait_until_serving(*layout, started_ids.size() == ids.size());
           })
           .and_then([&] { return layout->save_manifest(); });
   if (!result) {

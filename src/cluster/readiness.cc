@@ -70,6 +70,11 @@ Result<> wait_until_ready(const ClusterLayout& layout, const std::vector<Process
 Result<> check_status(const ClusterLayout& layout, const proto::ClusterStatus& status) {
   std::set<std::string> up_names;
   for (const proto::NodeInfo& node : status.nodes()) {
+    if (node.has_unconfirmed_copy()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the store of {0} is a copy, which needs `node confirm-move {0}`",
+                        node.name());
+    }
     if (node.state() == "up") {
       up_names.insert(node.name());
     }
@@ -118,12 +123,31 @@ Result<> check_exports(const ClusterLayout& layout, const proto::AdminReply& lis
   return {};
 }
 
-Result<> check_serving(const ClusterLayout& layout) {
+// If every node is a copy, so is the cluster's etcd, and no original can join. The caller retries.
+void confirm_copied_cluster(const ClusterLayout& layout, const proto::ClusterStatus& status) {
+  if (status.nodes().empty() ||
+      !std::ranges::all_of(status.nodes(), &proto::NodeInfo::has_unconfirmed_copy)) {
+    return;
+  }
+  proto::AdminRequest request;
+  request.mutable_change_nodes()->set_action(proto::ChangeNodes::CONFIRM_MOVE);
+  for (const proto::NodeInfo& node : status.nodes()) {
+    request.mutable_change_nodes()->add_names(node.name());
+  }
+  std::ignore = send_admin_request(layout.get_client_config(), request, kProbeTimeouts);
+}
+
+Result<> check_serving(const ClusterLayout& layout, bool was_stopped) {
   const ClientConfig managers = layout.get_client_config();
   proto::AdminRequest list_request;
   list_request.mutable_list_volumes();
   return get_cluster_status(managers, kProbeTimeouts)
-      .and_then([&](const proto::ClusterStatus& status) { return check_status(layout, status); })
+      .and_then([&](const proto::ClusterStatus& status) {
+        if (was_stopped) {
+          confirm_copied_cluster(layout, status);
+        }
+        return check_status(layout, status);
+      })
       .and_then([&] { return send_admin_request(managers, list_request, kProbeTimeouts); })
       .and_then([&](const proto::AdminReply& listing) { return check_exports(layout, listing); });
 }
@@ -163,9 +187,9 @@ Result<> wait_until_listening(const ClusterLayout& layout, const std::vector<Pro
   });
 }
 
-Result<> wait_until_serving(const ClusterLayout& layout) {
+Result<> wait_until_serving(const ClusterLayout& layout, bool was_stopped) {
   return wait_until_ready(layout, layout.list_process_ids(), kBaseTimeout,
-                          [&] { return check_serving(layout); });
+                          [&] { return check_serving(layout, was_stopped); });
 }
 
 }  // namespace steadydisk

@@ -13,6 +13,7 @@ Result<> wait_until_listening(const ClusterLayout& layout, const std::vector<Pro
 
 // Waits until every node and gateway is up, every group has a quorum, and every attached volume is
 // exported.
-Result<> wait_until_serving(const ClusterLayout& layout);
+// With `was_stopped`, no process ran before, and a cluster that was copied whole is confirmed.
+Result<> wait_until_serving(const ClusterLayout& layout, bool was_stopped = false);
 
 }  // namespace steadydisk

@@ -220,7 +220,10 @@ bool Leader::decide_registration(ConnectionId id, const Registration& registrati
 }
 
 void Leader::refuse_registration(ConnectionId id, const Error& error) {
-  spdlog::warn("refused a registration: {}", error.message);
+  // A waiting copy repeats its registration, and `status` names it.
+  if (error.code != ErrorCode::kUnavailable) {
+    spdlog::warn("refused a registration: {}", error.message);
+  }
   proto::FromManager reply;
   *reply.mutable_registration_failure() = make_failure(error);
   context_.send_when_durable(id, std::move(reply));

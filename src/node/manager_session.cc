@@ -12,6 +12,7 @@ namespace steadydisk {
 namespace {
 
 constexpr Duration kCheckInterval = 1s;
+constexpr Duration kCopyRegistrationInterval = 500ms;
 constexpr size_t kHeartbeatsPerRefresh = 20;
 constexpr uint64_t kLargeChangeDivisor = 16;
 
@@ -39,8 +40,6 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   report.set_group_id(replica.get_group_id());
   report.set_is_complete(status.is_complete);
   report.set_is_verified(status.can_vote);
-  report.set_is_waiting_as_copy(status.is_waiting_as_copy);
-  report.set_awaited_node_id(status.awaited_node_id);
   report.set_is_primary(status.is_primary);
   report.set_term(status.term);
   report.set_membership_version(status.membership_version);
@@ -62,7 +61,7 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
 void fill_report(const Spare& spare, proto::ReplicaReport& report) {
   report.set_group_id(spare.get_group_id());
   report.set_is_spare(true);
-  report.set_is_complete(spare.get_integrity() != SpareIntegrity::kDamaged && !spare.is_copied());
+  report.set_is_complete(spare.get_integrity() != SpareIntegrity::kDamaged);
   report.set_is_verified(spare.get_integrity() == SpareIntegrity::kIntact);
   report.set_term(spare.get_promised_term());
 }
@@ -116,6 +115,7 @@ ManagerSession::ManagerSession(Parts parts, const NodeOptions& options,
                                Callback<const Error&> on_refused)
     : parts_(parts),
       on_refused_(std::move(on_refused)),
+      is_waiting_as_copy_(parts.identity.is_copy(options.file_identity)),
       heartbeat_timer_(parts.context.runtime.loop),
       report_timer_(parts.context.runtime.loop),
       link_(parts.context.runtime, options.manager_addresses,
@@ -133,6 +133,9 @@ ManagerSession::ManagerSession(Parts parts, const NodeOptions& options,
   const StoreMark mark = find_restart_mark(parts.context.store, parts.identity);
   registration_.mutable_restart_mark()->set_start_count(mark.start_count);
   registration_.mutable_restart_mark()->set_journal_sequence(mark.journal_sequence);
+  if (is_waiting_as_copy_) {
+    spdlog::warn("the store's file is a copy, and serves nothing until a manager admits it");
+  }
   check_timer_.start(kCheckInterval, [this] { run_checks(); });
 }
 
@@ -167,6 +170,12 @@ void ManagerSession::send_registration() {
   connection_lifetime_.reset();
   heartbeat_timer_.cancel();
   report_timer_.cancel();
+  registration_timer_.cancel();
+  if (is_syncing_stopped_members_) {
+    registration_timer_.start(kCopyRegistrationInterval, [this] { send_registration(); });
+    return;
+  }
+  registration_.set_admitted_file_identity(parts_.identity.file_identity);
   registration_.set_cluster_id(parts_.identity.cluster_id);
   registration_.set_node_id(parts_.identity.node_id);
   registration_.set_start_count(parts_.identity.start_count);
@@ -191,6 +200,8 @@ void ManagerSession::handle_message(const proto::FromManager& message) {
     if (const auto code = static_cast<ErrorCode>(failure.code());
         code == ErrorCode::kFailedPrecondition) {
       spdlog::error("serving without a manager, which refuses this node: {}", failure.message());
+    } else if (code == ErrorCode::kUnavailable && !has_compared_record_) {
+      wait_as_copy(failure.message());
     } else {
       on_refused_({code, failure.message()});
     }
@@ -210,8 +221,31 @@ void ManagerSession::handle_message(const proto::FromManager& message) {
   }
 }
 
+void ManagerSession::wait_as_copy(const std::string& reason) {
+  if (std::exchange(refusal_reason_, reason) != reason) {
+    spdlog::warn("{}", reason);
+  }
+  // Below cluster version 4 the store does not name its file, so its members have started.
+  if (!std::exchange(is_waiting_as_copy_, true)) {
+    parts_.replicas.stop_replicas();
+    parts_.announcer.schedule_announcement();
+    is_syncing_stopped_members_ = true;
+    parts_.context.store.sync(lifetime_.bind([this] { is_syncing_stopped_members_ = false; }));
+  }
+  registration_timer_.start(kCopyRegistrationInterval, [this] { send_registration(); });
+}
+
 void ManagerSession::handle_registered(const proto::NodeRegistered& registered) {
+  if (registered.is_store_copy() && !has_compared_record_) {
+    wait_as_copy("the store's file is a copy, and waits for `node confirm-move`");
+    return;
+  }
   NodeIdentity& identity = parts_.identity;
+  if (std::exchange(is_waiting_as_copy_, false) && failure_.empty()) {
+    const proto::StoreMark& mark = registration_.restart_mark();
+    parts_.replicas.start_replicas({mark.start_count(), mark.journal_sequence()});
+    parts_.announcer.schedule_announcement();
+  }
   const StoreMark recorded_mark{registered.recorded_mark().start_count(),
                                 registered.recorded_mark().journal_sequence()};
   // The members lack what the other process has acknowledged, and only a restart makes them check.
@@ -224,7 +258,6 @@ void ManagerSession::handle_registered(const proto::NodeRegistered& registered) 
                                                 identity.start_count, recorded_mark.start_count)});
     return;
   }
-  parts_.context.is_store_copy = registered.is_store_copy();
   if (!std::exchange(has_compared_record_, true)) {
     // The verdict precedes the new start count in the journal, so a crash cannot hide a rollback.
     parts_.replicas.compare_with_record(recorded_mark);
@@ -237,6 +270,7 @@ void ManagerSession::handle_registered(const proto::NodeRegistered& registered) 
     identity.cluster_id = registered.cluster_id();
     identity.node_id = registered.node_id();
     identity.start_count = registered.start_count();
+    identity.file_identity = registration_.file_identity();
     identity.save_to(parts_.context.store);
     parts_.announcer.set_cluster_id(identity.cluster_id);
     parts_.context.node_id = identity.node_id;
@@ -439,10 +473,6 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   heartbeat.mutable_mark()->set_start_count(durable_start_count_);
   heartbeat.mutable_mark()->set_journal_sequence(store.get_journal_sequence());
   heartbeat.set_failure(failure_);
-  if (parts_.context.is_store_copy && failure_.empty() && !parts_.replicas.needs_copy_flag()) {
-    parts_.context.is_store_copy = false;
-  }
-  heartbeat.set_is_store_copy(parts_.context.is_store_copy);
   *heartbeat.mutable_links() = parts_.peer_monitor.make_report();
   for (auto& [sender, relayed] : std::exchange(relayed_heartbeats_, {})) {
     *heartbeat.add_relayed_heartbeats() = std::move(relayed);

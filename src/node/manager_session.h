@@ -30,6 +30,9 @@ class ManagerSession {
   // `options.advertised_address` is set.
   ManagerSession(Parts parts, const NodeOptions& options, Callback<const Error&> on_refused);
 
+  // True while the store is a copy that no manager has admitted. It then runs no member.
+  bool is_waiting_as_copy() const { return is_waiting_as_copy_; }
+
   void report_replica(MemberId member_id);
   void report_store_failure(const Error& error);
   // Sends `heartbeat` with the node's next one, if it has a manager.
@@ -45,6 +48,7 @@ class ManagerSession {
 
   void send_registration();
   void handle_message(const proto::FromManager& message);
+  void wait_as_copy(const std::string& reason);
   void handle_registered(const proto::NodeRegistered& registered);
   // Returns false if the process must end instead of reporting.
   bool adopt_node_id();
@@ -64,6 +68,10 @@ class ManagerSession {
   Callback<const Error&> on_refused_;
   bool is_registered_ = false;  // On the current connection.
   bool has_compared_record_ = false;
+  bool is_waiting_as_copy_;
+  bool is_syncing_stopped_members_ = false;
+  std::string refusal_reason_;  // The last one that was logged.
+  Timer registration_timer_{parts_.context.runtime.loop};
   uint64_t durable_start_count_ = 0;
   std::string failure_;
   // By gateway name and node id.

@@ -52,11 +52,18 @@ struct Node::Services {
                 .options = {node.options_.log_cache_bytes, node.options_.wait_for_all_copies},
                 .on_status_change = [](MemberId) {},
                 .node_id = identity.node_id},
-        replicas(context, {identity.start_count, node.store_->get_journal_sequence()}),
+        replicas(context),
         scrubber(context, replicas, node.options_.scrub_interval),
         announcer(node.runtime_, node.make_daemon_identity(identity, node.store_->get_store_id()),
-                  [this] { return list_peer_addresses(identity); }),
+                  [this] {
+                    // An announced copy would make the original count as its duplicate.
+                    return session && session->is_waiting_as_copy() ? std::vector<std::string>()
+                                                                    : list_peer_addresses(identity);
+                  }),
         memory_monitor(node.runtime_.loop, node.options_, *node.store_, transport) {
+    if (!identity.is_copy(node.options_.file_identity)) {
+      replicas.start_replicas({identity.start_count, node.store_->get_journal_sequence()});
+    }
     for (const PeerAddress& peer : identity.peers) {
       peer_monitor.set_peer_present(peer.node_id, peer.node_id != identity.node_id);
     }

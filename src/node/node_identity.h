@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "control/file_identity.h"
 #include "group/types.h"
 #include "store/block_store.h"
 
@@ -21,10 +22,13 @@ struct NodeIdentity {
   NodeId node_id = 0;
   uint64_t start_count = 0;
   std::vector<PeerAddress> peers;  // Ascending by node id.
+  // Of the file that a manager last admitted. Zero if that is unknown.
+  uint64_t file_identity = 0;
   // Precedes the fields as the version of their encoding, so an older release refuses the store.
   FormatVersion cluster_version = kOldestVersion;
 
   STEADYDISK_FIELDS(cluster_id, node_id, start_count, peers)
+  STEADYDISK_FIELDS_SINCE(4, file_identity)
 
   // All zero for a store that has not joined a cluster.
   static Result<NodeIdentity> decode_from(const std::string& node_metadata);
@@ -33,6 +37,9 @@ struct NodeIdentity {
   }
   void save_to(BlockStore& store) const;
 
+  bool is_copy(uint64_t current_file_identity) const {
+    return are_different_files(file_identity, current_file_identity);
+  }
   NodeId get_highest_peer_id() const { return peers.empty() ? 0 : peers.back().node_id; }
   // Returns true if the address is new or different.
   bool set_peer_address(NodeId peer_id, const std::string& address);

@@ -25,8 +25,9 @@ void check_resources_released(const NodeContext& context) {
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(NodeContext& context, StoreMark mark) : context_(context) {
-  for (StoredReplica* stored : context.store.list_replicas()) {
+void ReplicaSet::start_replicas(StoreMark mark) {
+  is_stopped_ = false;
+  for (StoredReplica* stored : context_.store.list_replicas()) {
     start_replica(*stored, mark);
   }
 }
@@ -83,12 +84,6 @@ void ReplicaSet::compare_with_record(StoreMark recorded_mark) {
   for (auto& [member_id, spare] : spares_) {
     spare.compare_with_record(recorded_mark);
   }
-}
-
-bool ReplicaSet::needs_copy_flag() const {
-  return std::ranges::any_of(replicas_,
-                             [](const auto& entry) { return entry.second.needs_copy_flag(); }) ||
-         std::ranges::any_of(spares_, [](const auto& entry) { return entry.second.is_copied(); });
 }
 
 uint32_t ReplicaSet::count_recovering_members() const {

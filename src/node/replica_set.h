@@ -15,8 +15,11 @@ namespace steadydisk {
 // The members on one node. It routes each data message to its member.
 class ReplicaSet {
  public:
-  // Starts a member for every stored replica. `mark` is the store's mark at this start.
-  ReplicaSet(NodeContext& context, StoreMark mark);
+  explicit ReplicaSet(NodeContext& context) : context_(context) {}
+
+  // Starts a member for every stored replica. `mark` is the store's mark at this start. The members
+  // must be stopped, and the store synced since.
+  void start_replicas(StoreMark mark);
 
   const std::map<MemberId, Replica>& get_replicas() const { return replicas_; }
   Replica* find_replica(MemberId member_id);
@@ -29,9 +32,7 @@ class ReplicaSet {
                           ReplicaMetadata metadata);
   void delete_replica(MemberId member_id);
   void compare_with_record(StoreMark recorded_mark);
-  // True while any member depends on NodeContext::is_store_copy.
-  bool needs_copy_flag() const;
-  // After a store failure: every member falls silent, and clients are refused.
+  // Every member falls silent, and clients are refused.
   void stop_replicas();
   // The members with a recovery that must not span a rise of the cluster version.
   uint32_t count_recovering_members() const;
@@ -51,7 +52,7 @@ class ReplicaSet {
   absl::flat_hash_map<MemberId, Replica*> index_;
   std::map<MemberId, Spare> spares_;
   DeletedMembers deleted_members_;
-  bool is_stopped_ = false;
+  bool is_stopped_ = true;
   PeakRequestRate sensitive_request_rate_;
 };
 

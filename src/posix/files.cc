@@ -53,9 +53,13 @@ Result<> replace_file(const std::filesystem::path& path, std::string_view conten
 
 uint64_t read_file_identity(const std::filesystem::path& path) {
   struct statx status {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_INO | STATX_BTIME, &status) != 0 ||
-      !S_ISREG(status.stx_mode)) {
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_INO | STATX_BTIME, &status) != 0) {
     return 0;
+  }
+  // All block devices share one identity, which differs from the odd ones of files.
+  constexpr uint64_t kBlockDeviceIdentity = 2;
+  if (!S_ISREG(status.stx_mode)) {
+    return kBlockDeviceIdentity;
   }
   // The device number can change at a reboot.
   const bool has_birth_time = (status.stx_mask & STATX_BTIME) != 0;

@@ -22,7 +22,7 @@ Result<> replace_file(const std::filesystem::path& path, std::string_view conten
                       mode_t mode = kPrivateFileMode);
 
 // A value that survives a rename, an overwrite and a reboot, and that a copy of the file lacks.
-// Zero for anything but a regular file.
+// All block devices have the same one. Zero if `path` cannot be examined.
 uint64_t read_file_identity(const std::filesystem::path& path);
 
 // Waits for other holders. The lock lasts as long as the descriptor.

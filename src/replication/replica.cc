@@ -642,7 +642,6 @@ void Replica::update_status() {
       .is_complete = version != 0 && metadata.gaps.empty() &&
                      !(metadata.restart && metadata.restart->is_rolled_back),
       .can_vote = may_participate(),
-      .is_waiting_as_copy = restart_check_ && restart_check_->is_waiting_as_copy(),
       .is_primary = primary_ != nullptr,
       .term = metadata.promised_term,
       .membership_version = version,
@@ -652,9 +651,6 @@ void Replica::update_status() {
   status.is_committed_voter = contains_member(head.membership.voters, context_.self.id) &&
                               (!head.membership.is_joint() ||
                                contains_member(head.membership.outgoing_voters, context_.self.id));
-  if (status.is_waiting_as_copy) {
-    status.awaited_node_id = restart_check_->find_awaited_voter().value_or(Member{}).node_id;
-  }
   status.grant = head.fence.attachment.grant;
   if (head.base_state != BaseState::kNone) {
     status.base_cursor = get_base_end(context_);

@@ -24,8 +24,6 @@ namespace steadydisk {
 struct ReplicaStatus {
   bool is_complete = false;
   bool can_vote = false;
-  bool is_waiting_as_copy = false;  // As in RestartCheck.
-  NodeId awaited_node_id = 0;       // As in proto::ReplicaReport.
   bool is_primary = false;
   Term term = 0;
   uint64_t membership_version = 0;
@@ -56,7 +54,6 @@ class Replica {
   uint64_t get_used_bytes() const { return context_.stored.get_used_bytes(); }
   uint64_t get_retained_bytes() const { return context_.stored.get_retained_bytes(); }
   const ReplicaStatus& get_status() const { return status_; }
-  bool needs_copy_flag() const { return restart_check_ && restart_check_->needs_copy_flag(); }
   VersionSource& get_version_source() { return version_source_; }
 
   // A node has too many members for the cache, and a message touches most of one's state.

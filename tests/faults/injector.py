@@ -125,7 +125,8 @@ class FaultInjector:
             time.sleep(2)
             self.recorder.wait_until_healthy()
             self.cluster.kill_processes(node)
-            old_path.replace(store_path)
+            shutil.copyfile(old_path, store_path)  # A rolled-back disk keeps its file identity.
+            old_path.unlink()
 
     def corrupt_disk(self) -> None:
         with self.damage_node() as (node, store_path):

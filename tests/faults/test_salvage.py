@@ -116,7 +116,8 @@ def test_rolled_back_disks_give_an_inexact_image_and_exit_code_1(filled_cluster)
     cluster.write_export("disk", make_image(2))
     cluster.kill_processes(*names)
     for name in names:
-        (cluster.directory / f"{name}.old").replace(cluster.directory / name / "store.data")
+        run_program("cp", cluster.directory / f"{name}.old",
+                    cluster.directory / name / "store.data")
         cluster.start_process(name)
     wait_until(lambda: all(cluster.get_node_state(name) == "up" for name in names), "all are up")
 
@@ -141,8 +142,9 @@ def test_current_disks_are_salvaged_after_old_images_have_run(filled_cluster):
             wait_until(lambda: cluster.get_node_state(name) == "down", f"{name} is down")
             store = cluster.directory / name / "store.data"
             other = cluster.directory / f"{name}.old"
-            removed = store.replace(cluster.directory / "removed")
-            other.replace(store)
+            removed = cluster.directory / "removed"
+            run_program("cp", store, removed)
+            run_program("cp", other, store)  # An image keeps the file identity.
             removed.replace(other)
             cluster.start_process(name)
             wait_until(lambda: cluster.get_node_state(name) == "up", f"{name} is up")

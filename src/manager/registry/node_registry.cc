@@ -7,6 +7,7 @@
 
 #include "base/rare_path.h"
 #include "control/control_frame.h"
+#include "control/file_identity.h"
 #include "manager/registry/failure_detector.h"
 #include "manager/registry/node_fault.h"
 #include "manager/state/group_stall.h"
@@ -21,10 +22,10 @@ constexpr int kMaxRecentStarts = 4;
 constexpr Duration kMinDirectoryInterval = 200ms;
 // A node does not answer a creation that its store refuses, and ignores a repeated one.
 constexpr Duration kCreationRetryInterval = 2s;
+// A waiting copy registers several times in this period.
+constexpr Duration kWaitingCopyTimeout = 3s;
 constexpr Duration kLinkCheckInterval = 500ms;
 constexpr Duration kLinkCheckLifetime = 1s;
-// An original that has been absent for this long counts as gone. It covers a reboot.
-constexpr std::chrono::minutes kOriginalTimeout = 10min;
 
 // A session keeps its count even if a delayed registration of its predecessor has intervened. A
 // restored catalog may have a lower count than the session has got since.
@@ -58,11 +59,30 @@ bool is_mark_lower(const proto::StoreMark& left, const proto::StoreMark& right) 
          std::pair(right.start_count(), right.journal_sequence());
 }
 
-// A moved disk and a renumbered host keep the file. Peers can shut out only a process with another
-// address.
-bool is_other_copy(const proto::NodeRecord& record, const proto::RegisterNode& request) {
-  return record.file_identity() != 0 && request.file_identity() != 0 &&
-         record.file_identity() != request.file_identity() && record.address() != request.address();
+// A moved disk and a renumbered host keep the file. A catalog that was restored from before the
+// store's last start can name a former file.
+bool is_unconfirmed_copy(const proto::NodeRecord& record, const proto::RegisterNode& request) {
+  if (record.file_identity() == request.file_identity()) {
+    return record.is_store_copy();
+  }
+  const bool is_store_newer =
+      request.admitted_file_identity() != 0 &&
+      (record.file_identity() == 0 || request.start_count() > record.start_count());
+  return are_different_files(
+      is_store_newer ? request.admitted_file_identity() : record.file_identity(),
+      request.file_identity());
+}
+
+// Its members would not repeat their restart check, so no peer may accept its address again.
+Result<> refuse_replaced_process(const proto::NodeRecord& record,
+                                 const proto::RegisterNode& request) {
+  if (request.may_have_voted() && record.address() != request.address() &&
+      request.start_count() < record.start_count()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "a copy of the store of node '{}' has replaced this process, at address {}",
+                      record.name(), record.address());
+  }
+  return {};
 }
 
 void raise_mark(NodeState& node, const proto::StoreMark& mark) {
@@ -94,8 +114,6 @@ bool store_report(GroupEntry& group, Member member, const proto::ReplicaReport& 
                       .is_primary = report.is_primary(),
                       .needs_origin = report.needs_origin(),
                       .is_committed_voter = report.is_committed_voter(),
-                      .is_waiting_as_copy = report.is_waiting_as_copy(),
-                      .awaited_node_id = report.awaited_node_id(),
                       .term = report.term(),
                       .membership_version = report.membership_version(),
                       .used_bytes = report.used_bytes(),
@@ -190,31 +208,6 @@ Result<> NodeRegistry::validate_host_change(const NodeState& node, const std::st
   return {};
 }
 
-Result<> NodeRegistry::validate_store_copy(const NodeState& node,
-                                           const proto::RegisterNode& request) const {
-  const proto::NodeRecord& record = node.record;
-  // Its members would not repeat their restart check, so no peer may accept its address again.
-  if (request.may_have_voted() && record.address() != request.address() &&
-      request.start_count() < record.start_count()) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "a copy of the store of node '{}' has replaced this process, at address {}",
-                      record.name(), record.address());
-  }
-  const Duration absence =
-      context_.get_time() - std::max(node.presence.last_message_time, start_time_);
-  if (is_other_copy(record, request) && record.has_duplicate() &&
-      is_mark_lower(request.restart_mark(), record.mark()) &&
-      (absence < kOriginalTimeout || node.is_in_maintenance())) {
-    count_rare_path<"manager.outdated_copy_refused">();
-    return make_error(
-        ErrorCode::kAlreadyExists,
-        "node '{}' has a newer copy of this store at address {}; this one is admitted "
-        "once that has been absent for {} minutes, outside maintenance",
-        record.name(), record.address(), kOriginalTimeout.count());
-  }
-  return {};
-}
-
 Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::RegisterNode& request,
                                               Instant arrival_time) {
   if (Result<> valid = validate_registration(request); !valid) {
@@ -230,7 +223,7 @@ Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::Regi
             "node '{}' was removed from the cluster; erase its store to join it again",
             candidate.record.name());
       }
-      if (Result<> valid = validate_store_copy(candidate, request); !valid) {
+      if (Result<> valid = refuse_replaced_process(candidate.record, request); !valid) {
         return tl::unexpected(valid.error());
       }
       node = &candidate;
@@ -246,6 +239,14 @@ Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::Regi
     if (admission != Admission::kAdmitted) {
       return admission;
     }
+  }
+  if (node != nullptr && is_unconfirmed_copy(node->record, request)) {
+    node->waiting_copy = {request.file_identity(), context_.get_time() + kWaitingCopyTimeout};
+    return make_error(
+        ErrorCode::kUnavailable,
+        "the store of node '{0}' at address {1} is a copy; if the original stopped for "
+        "good before it was copied, run `node confirm-move {0}`",
+        node->record.name(), request.address());
   }
   if (node == nullptr) {
     if (const size_t limit = context_.options.limits.node_count;
@@ -281,14 +282,27 @@ void NodeRegistry::remove_node(NodeState& node) {
   retire_node(node);
 }
 
-// The node learns of it when it registers again.
-void NodeRegistry::confirm_move(NodeState& node) {
-  if (node.record.is_store_copy()) {
-    spdlog::warn("the copied store of node '{}' now counts as moved", node.record.name());
-    node.record.clear_is_store_copy();
-    context_.state.get_writer().put_record(node.record);
-    disconnect_node(node);
+// The copy learns of it when it registers again.
+Result<> NodeRegistry::confirm_move(NodeState& node) {
+  const bool has_waiting_copy = node.waiting_copy.deadline > context_.get_time();
+  const bool is_registered = node.presence.connection_id != 0 && !node.is_down();
+  if (has_waiting_copy && node.is_up()) {
+    return make_error(ErrorCode::kFailedPrecondition, "the original of node '{}' is still up",
+                      node.record.name());
   }
+  if (!has_waiting_copy && is_registered && !node.record.is_store_copy()) {
+    return {};  // The admitted file runs, as after an earlier confirmation.
+  }
+  if (!has_waiting_copy) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no copy of the store of node '{}' is waiting; start its node first",
+                      node.record.name());
+  }
+  spdlog::warn("the copied store of node '{}' now counts as moved", node.record.name());
+  node.record.set_file_identity(node.waiting_copy.file_identity);
+  node.record.clear_is_store_copy();
+  context_.state.get_writer().put_record(node.record);
+  return {};
 }
 
 void NodeRegistry::retire_node(NodeState& node) {
@@ -351,13 +365,10 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   proto::NodeRecord& record = node.record;
   const bool is_address_changed = record.address() != request.address() || record.is_replaced() ||
                                   record.id() != request.node_id();
-  if (is_other_copy(record, request)) {
-    count_rare_path<"manager.store_copy_admitted">();
-    spdlog::warn(
-        "node '{}' has started with a copy of its store, whose members wait for all voters",
-        request.name());
-    record.set_is_store_copy(true);
-  }
+  // Only a store that a restored catalog lacks gets here as a copy. It needs a record to be
+  // confirmed.
+  record.set_is_store_copy(is_unconfirmed_copy(record, request));
+  node.waiting_copy = {};
   record.set_file_identity(request.file_identity());
   record.set_name(request.name());
   record.set_host(request.host());
@@ -455,7 +466,6 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
   raise_mark(*node, heartbeat.mark());
   node->failure = heartbeat.failure();
   node->presence.record_duplicate_report(heartbeat.duplicate_location());
-  record_copy_state(*node, heartbeat);
   node->statistics = heartbeat.statistics();
   if (heartbeat.has_links()) {
     node->presence.links = heartbeat.links();
@@ -499,17 +509,6 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
     if (node->is_working() && std::exchange(node->has_undeleted_members, false)) {
       disconnect_node(*node);  // Only a full report lists those members again.
     }
-  }
-}
-
-void NodeRegistry::record_copy_state(NodeState& node, const proto::NodeHeartbeat& heartbeat) {
-  proto::NodeRecord& record = node.record;
-  const bool is_store_copy = record.is_store_copy() && heartbeat.is_store_copy();
-  const bool has_duplicate = !node.presence.duplicate.get_location(context_.get_time()).empty();
-  if (is_store_copy != record.is_store_copy() || has_duplicate != record.has_duplicate()) {
-    record.set_is_store_copy(is_store_copy);
-    record.set_has_duplicate(has_duplicate);
-    context_.state.get_writer().put_record(record);
   }
 }
 

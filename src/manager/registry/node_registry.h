@@ -26,8 +26,8 @@ class NodeRegistry {
   void handle_close(ConnectionId id);
   // Refuses the store of `node` from now on. No group may have a member there.
   void remove_node(NodeState& node);
-  // Treats a copied store like a moved disk, whose members do not wait for silent voters.
-  void confirm_move(NodeState& node);
+  // Makes the waiting copy of the node's store its only admitted file.
+  Result<> confirm_move(NodeState& node);
 
   // Sends the address of every node to a node or gateway.
   void send_directory(ConnectionId id);
@@ -54,19 +54,16 @@ class NodeRegistry {
  private:
   Result<> validate_registration(const proto::RegisterNode& request) const;
   Result<> validate_host_change(const NodeState& node, const std::string& host) const;
-  Result<> validate_store_copy(const NodeState& node, const proto::RegisterNode& request) const;
   void retire_node(NodeState& node);
   void exchange_node_ids(NodeState& first, NodeState& second);
   void admit_node(NodeState& node, ConnectionId id, const proto::RegisterNode& request);
   void broadcast_directory_update();
-  void record_copy_state(NodeState& node, const proto::NodeHeartbeat& heartbeat);
   void record_report(NodeState& node, const proto::ReplicaReport& report);
   void record_deletion(NodeState& node, MemberId member_id);
   proto::NodeCommands& get_commands(const NodeState& node, Urgency urgency = kUrgent);
   void flush_commands();
 
   const LeaderContext& context_;
-  const Instant start_time_ = context_.get_time();
   absl::flat_hash_map<ConnectionId, NodeId> node_ids_;
   absl::flat_hash_map<ConnectionId, proto::FromManager> commands_;
   absl::btree_set<ConnectionId> due_connection_ids_;

@@ -92,24 +92,6 @@ void start_probation(const LeaderContext& context, NodeId node_id) {
                context.get_time() + kStalledFillProbationFactor * context.options.member_timeout);
 }
 
-// A copied store keeps its flag while it has a former spare, so that is not kept until the group is
-// complete. The commit of the final membership has committed every entry that it holds.
-void delete_copied_spares(ClusterState& state, NodeRegistry& nodes, GroupEntry& group,
-                          const GroupHealth& health) {
-  if (group.dropped_members.empty() || !health.may_commit() || is_repair_pending(health) ||
-      health.membership_version != Membership::get_final_version(group.record.generation())) {
-    return;
-  }
-  for (const Member member : group.dropped_members) {
-    const NodeState& node = state.get_node(member.node_id);
-    const auto replica = node.replicas.find(member.id);
-    if (node.record.is_store_copy() && replica != node.replicas.end() && replica->second.is_spare &&
-        !group.has_member(member)) {
-      nodes.delete_replica(member);
-    }
-  }
-}
-
 std::array<bool, kReplicaCount> find_current_histories(const GroupEntry& group,
                                                        const GroupHealth& health) {
   std::array<bool, kReplicaCount> is_current{};
@@ -269,7 +251,6 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   state_.set_incoming_bytes(group, {health.get_missing_bytes(0), health.get_missing_bytes(1),
                                     health.get_missing_bytes(2)});
   const bool is_spare_settled = reconcile_spare(group, health);
-  delete_copied_spares(state_, nodes_, group, health);
   create_members(group, health);
   defer_backfills(group, health);
   if (are_targets_verified) {
@@ -282,8 +263,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   commit_volume_operations(group);
   state_.set_history_current(group, find_current_histories(group, health));
   advance_copy(group, health);
-  if (!health.has_primary() ||
-      std::ranges::any_of(group.reports, &MemberReport::is_waiting_as_copy)) {
+  if (!health.has_primary()) {
     announce_lost_members(group);
   }
 

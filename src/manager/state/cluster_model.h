@@ -65,8 +65,14 @@ struct NodeState {
     kDown,
     kFailed,
   };
+  // A copy of the store that keeps registering, and is refused until it is confirmed.
+  struct WaitingCopy {
+    uint64_t file_identity = 0;
+    Instant deadline = Instant::min();  // It has stopped unless it registers again before this.
+  };
 
   proto::NodeRecord record;
+  WaitingCopy waiting_copy;
   ProcessPresence presence;
   Liveness liveness = Liveness::kUnknown;
   Instant deadline;             // It is down if it stays silent until then.
@@ -208,8 +214,6 @@ struct MemberReport {
   bool is_primary = false;
   bool needs_origin = false;
   bool is_committed_voter = false;
-  bool is_waiting_as_copy = false;
-  NodeId awaited_node_id = 0;
   Term term = 0;
   uint64_t membership_version = 0;
   uint64_t used_bytes = 0;

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "manager/state/names.h"
-#include "manager/state/waiting_copies.h"
 
 namespace steadydisk {
 namespace {
@@ -271,9 +270,6 @@ const proto::MemberRecord* find_interrupted_move(const proto::GroupRecord& group
 
 std::string describe_missing_quorum(const ClusterState& state, const GroupEntry& group,
                                     const GroupHealth& health) {
-  if (std::optional<std::string> cause = describe_waiting_copy(state, group, health)) {
-    return *std::move(cause);
-  }
   std::vector<std::string> names;
   std::vector<std::string> absent_names;
   const auto add_absent_node = [&](const proto::MemberRecord& member) {

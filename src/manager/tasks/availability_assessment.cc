@@ -6,7 +6,6 @@
 #include "manager/state/group_stall.h"
 #include "manager/state/node_space.h"
 #include "manager/state/volume_copy.h"
-#include "manager/state/waiting_copies.h"
 
 namespace steadydisk {
 namespace {
@@ -43,19 +42,6 @@ bool is_restarting(const GatewayState& gateway) {
              kMinStableRunTime;
 }
 
-// Only the gateway notices a primary whose change of membership waits for a copied store's vote.
-std::string describe_volume_fault(const ClusterState& state, const GatewayState& gateway,
-                                  const proto::VolumeFault& fault) {
-  std::string cause = fmt::format("gateway {} reports: {}", gateway.name, fault.cause());
-  for (const GroupEntry& group : state.get_volume(fault.volume_id()).groups) {
-    if (const std::optional<std::string> description =
-            describe_waiting_copy(state, group, assess_group(state, group))) {
-      return fmt::format("{}; {}", cause, *description);
-    }
-  }
-  return cause;
-}
-
 }  // namespace
 
 void AvailabilityAssessment::add_group(const GroupEntry& group, const GroupHealth& health,
@@ -69,8 +55,7 @@ void AvailabilityAssessment::add_group(const GroupEntry& group, const GroupHealt
                  [&] { return describe_missing_quorum(state_, group, health); });
     }
   } else if (const std::optional<std::string> cause = describe_group_stall(state_, group, now)) {
-    add_volume(*group.volume, unavailability::kNoPrimary,
-               [&] { return describe_waiting_copy(state_, group, health).value_or(*cause); });
+    add_volume(*group.volume, unavailability::kNoPrimary, [&] { return *cause; });
   }
   if (lacks_complete_copy(state_, group, now)) {
     add_incomplete_group(group);
@@ -150,8 +135,9 @@ size_t AvailabilityAssessment::add_gateway(const GatewayState& gateway, Instant 
   }
   for (const proto::VolumeFault& fault : gateway.heartbeat.volume_faults()) {
     if (is_current_fault(gateway, fault, now)) {
-      add_volume(state_.get_volume(fault.volume_id()), fault.reason(),
-                 [&] { return describe_volume_fault(state_, gateway, fault); });
+      add_volume(state_.get_volume(fault.volume_id()), fault.reason(), [&] {
+        return fmt::format("gateway {} reports: {}", gateway.name, fault.cause());
+      });
     }
   }
   size_t work_count = gateway.heartbeat.volume_faults_size();

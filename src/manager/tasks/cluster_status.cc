@@ -14,7 +14,6 @@
 #include "manager/state/names.h"
 #include "manager/state/node_space.h"
 #include "manager/state/unrepaired_groups.h"
-#include "manager/state/waiting_copies.h"
 #include "manager/tasks/availability_assessment.h"
 #include "manager/tasks/node_tasks.h"
 #include "manager/tasks/redundancy_risks.h"
@@ -152,11 +151,15 @@ class StatusService::StatusBuilder {
     std::vector<std::string> unreported_names;
     std::vector<std::string> down_names;
     std::vector<std::string> maintained_names;
+    std::vector<std::string> copied_names;
     for (const NodeState& node : state_.get_nodes()) {
       if (node.record.is_replaced()) {
         continue;
       }
       *status_.add_nodes() = make_node_info(node);
+      if (status_.nodes().rbegin()->has_unconfirmed_copy()) {
+        copied_names.push_back(node.record.name());
+      }
       add_duplicate("node", node.record.name(), node.presence);
       if (node.is_slow) {  // A link that drops large packets can also keep it down.
         add_cause("node {} is slow: {}", node.record.name(),
@@ -180,6 +183,12 @@ class StatusService::StatusBuilder {
     }
     if (!down_names.empty()) {
       add_cause("nodes are down: {}", format_name_list(down_names));
+    }
+    if (!copied_names.empty()) {
+      add_cause(
+          "nodes have started with a copy of their store, and serve nothing: {}; if each original "
+          "stopped for good before it was copied, run `node confirm-move {}`",
+          format_name_list(copied_names), copied_names.size() == 1 ? copied_names[0] : "--all");
     }
     if (!maintained_names.empty()) {
       add_cause("nodes are down in maintenance, so their copies are not being rebuilt: {}",
@@ -321,6 +330,7 @@ class StatusService::StatusBuilder {
       info.set_state(node.is_up() ? "up" : "down");
     }
     info.set_failure(node.failure);
+    info.set_has_unconfirmed_copy(node.waiting_copy.deadline > context_.get_time());
     info.set_fault(std::string(get_node_fault_name(node)));
     info.set_mode(std::string(get_node_mode(node)));
     info.set_maintenance_remaining_seconds(std::max<int64_t>(
@@ -355,10 +365,6 @@ class StatusService::StatusBuilder {
       is_degraded_ = true;
       add_cause("node {} is full ({}), so its groups refuse writes", name,
                 find_scarcest_resource(node).name);
-    }
-    if (node.record.is_store_copy()) {
-      add_cause("node {} runs a copy of its store, whose members wait for every voter; {}", name,
-                describe_move_confirmation({name}));
     }
     if (!node.unknown_member_ids.empty()) {
       add_cause("node {} holds {} replicas that the catalog does not know; they are kept", name,

@@ -9,7 +9,6 @@
 #include "manager/state/group_links.h"
 #include "manager/state/names.h"
 #include "manager/state/node_space.h"
-#include "manager/state/waiting_copies.h"
 
 namespace steadydisk {
 namespace {
@@ -93,35 +92,10 @@ bool may_lack_secured_writes(const ClusterState& state, const GroupEntry& group,
           std::ranges::any_of(group.record.retired(), is_unusable));
 }
 
-// A voter that lags or waits as a copy may be waiting only for the removed node.
+// A voter that lags may be waiting only for the removed node.
 bool may_vote_after_removal(const ClusterState& state, const MemberHealth& member) {
   return member.report != nullptr && state.get_node(member.report->member.node_id).is_working() &&
-         (member.report->is_verified || member.report->is_waiting_as_copy);
-}
-
-// The retired members that vote in the last committed membership, and wait as copies. Any other
-// retired member that can vote is reinstated. A joint membership that no report shows may need the
-// vote of any member, so the list is empty unless all that are not on `removed_node` may vote.
-std::vector<MemberHealth> list_retired_waiting_copies(const ClusterState& state,
-                                                      const GroupEntry& group,
-                                                      const NodeState& removed_node) {
-  const auto is_available = [&](const proto::MemberRecord& member) {
-    return member.node_id() == removed_node.record.id() ||
-           may_vote_after_removal(state, assess_member(state, group, member));
-  };
-  std::vector<MemberHealth> copies;
-  if (!std::ranges::all_of(group.record.voters(), is_available) ||
-      !std::ranges::all_of(group.record.retired(), is_available)) {
-    return copies;
-  }
-  for (const proto::MemberRecord& retired : group.record.retired()) {
-    const MemberHealth member = assess_member(state, group, retired);
-    if (member.report != nullptr && member.report->is_waiting_as_copy &&
-        is_committed_voter(group, *member.report)) {
-      copies.push_back(member);
-    }
-  }
-  return copies;
+         member.report->is_verified;
 }
 
 // A removed store can never return, so each of its groups must be able to recover without it.
@@ -136,26 +110,22 @@ Result<> check_forced_removal(const ClusterState& state, const NodeState& node) 
     const auto is_current = [&](const MemberHealth& voter) {
       return may_vote_after_removal(state, voter) && is_committed_voter(group, *voter.report);
     };
-    std::vector<MemberHealth> survivors = list_retired_waiting_copies(state, group, node);
+    std::vector<MemberHealth> survivors;
     std::ranges::copy_if(health.voters, std::back_inserter(survivors), is_current);
     if (survivors.size() < 2 || std::ranges::none_of(survivors, [](const MemberHealth& member) {
           return member.report->is_complete;
         })) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "without node '{}', group {} of volume '{}' has fewer than two reachable "
-                        "copies or no complete one; {}",
-                        node.record.name(), id, group.volume->record.name(),
-                        describe_waiting_copy(state, group, health)
-                            .value_or("salvage and delete the volume first"));
+                        "copies or no complete one; salvage and delete the volume first",
+                        node.record.name(), id, group.volume->record.name());
     }
     if (may_lack_secured_writes(state, group, health)) {
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "group {} of volume '{}' lacks a voter and its spare, so node '{}' may "
-          "have the last copy of acknowledged writes; {}",
-          id, group.volume->record.name(), node.record.name(),
-          describe_waiting_copy(state, group, health)
-              .value_or("start either of them, or salvage and delete the volume first"));
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "group {} of volume '{}' lacks a voter and its spare, so node '{}' may "
+                        "have the last copy of acknowledged writes; start either of them, or "
+                        "salvage and delete the volume first",
+                        id, group.volume->record.name(), node.record.name());
     }
   }
   return {};
@@ -250,8 +220,7 @@ class ChangeNodeTask final : public AdminTask {
       });
     }
     if (action_ == proto::ChangeNodes::CONFIRM_MOVE) {
-      context_.nodes.confirm_move(node_);
-      return Result<>{};
+      return context_.nodes.confirm_move(node_);
     }
     if (!std::exchange(is_recorded_, true)) {
       record_mode();

@@ -73,7 +73,6 @@ struct NodeContext {
   Callback<MemberId> on_status_change;
 
   NodeId node_id = 0;
-  bool is_store_copy = false;  // As in proto::NodeRecord.
   size_t log_cache_used_bytes = 0;
   size_t queued_fetch_count = 0;
   size_t spare_log_bytes = 0;

@@ -52,12 +52,6 @@ void RestartCheck::compare_with_record(StoreMark recorded_mark) {
   if (comparison_time_) {
     return;
   }
-  // A voter that answered before may have accepted another copy's address since.
-  if (context_.node.is_store_copy && !get_vote_floor()) {
-    ++nonce_;
-    answers_.round_answers.clear();
-    decision_.floors.commit_floor.reset();
-  }
   comparison_time_ = context_.node.get_time();
   context_.update_metadata(
       [&](ReplicaMetadata& metadata) { compare_restart_mark(*metadata.restart, recorded_mark); });
@@ -97,22 +91,6 @@ void RestartCheck::handle_seal_reply(const SealReply& reply) {
   update_decision();
 }
 
-bool RestartCheck::is_waiting_as_copy() const {
-  return context_.node.is_store_copy && !get_vote_floor() && collect_inputs().store.is_intact() &&
-         hedge_floor_.get_floor();
-}
-
-std::optional<Member> RestartCheck::find_awaited_voter() const {
-  return steadydisk::find_awaited_voter(collect_inputs(), context_.node.get_time());
-}
-
-// A retired member's log never reaches the floor that is_store_copy has raised.
-bool RestartCheck::needs_copy_flag() const {
-  return !get_vote_floor() ||
-         (collect_inputs().store.matches_recorded_mark() &&
-          contains_member(answers_.best_membership.list_all_voters(), context_.self.id));
-}
-
 LogPosition RestartCheck::find_reported_floor() const {
   return compute_reported_floor(collect_inputs());
 }
@@ -147,7 +125,6 @@ RestartInputs RestartCheck::collect_inputs() const {
           .start_time = start_time_,
           .store = {.record = *context_.get_metadata().restart,
                     .comparison_time = comparison_time_,
-                    .is_copy = context_.node.is_store_copy,
                     .last_position = context_.log.get_last_position(),
                     .has_suspended_entries = !context_.log.get_suspended_entries().empty(),
                     .position_before_tear = position_before_tear_},

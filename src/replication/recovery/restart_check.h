@@ -26,11 +26,6 @@ class RestartCheck {
 
   // None until the member may vote and acknowledge. It can only fall afterwards.
   std::optional<LogPosition> get_vote_floor() const { return decision_.floors.vote_floor; }
-  // True if the member would have a vote floor, were its store not a copy.
-  bool is_waiting_as_copy() const;
-  std::optional<Member> find_awaited_voter() const;
-  // True while a later restart, or a later update of the vote floor, must know of a copied store.
-  bool needs_copy_flag() const;
   LogPosition find_reported_floor() const;
   Term get_highest_term() const { return answers_.highest_term; }
   // As in RestartReply.

@@ -50,17 +50,6 @@ bool have_all_voters_answered(const RestartInputs& inputs, Instant now) {
          });
 }
 
-// The original of a copied store may have committed entries that the manager's record omits.
-LogPosition compute_floor_of_matching_store(const RestartInputs& inputs, Instant now) {
-  LogPosition floor = inputs.answers.best_commit_position;
-  for (const auto& [member_id, answer] : inputs.answers.round_answers) {
-    if (inputs.store.is_copy && !is_reported_lost(inputs, member_id, now)) {
-      floor = std::max(floor, answer.last_position);
-    }
-  }
-  return floor;
-}
-
 // Another voter has acknowledged each committed entry that this member may have lost. That copy may
 // be unreadable or rolled back too, but the voter's own floor then covers the entry.
 std::optional<LogPosition> compute_floor_from_all_answers(const RestartInputs& inputs,
@@ -85,17 +74,13 @@ std::optional<LogPosition> compute_floor_from_all_answers(const RestartInputs& i
   // A store without the manager's record may be rolled back, so it covers every reported floor.
   const LogPosition floor =
       inputs.store.matches_recorded_mark()
-          ? std::max(damaged_position, compute_floor_of_matching_store(inputs, now))
+          ? std::max(damaged_position, inputs.answers.best_commit_position)
           : std::max({damaged_position, answers.best_position, answered_position});
   return floor == kUnknownPosition ? std::nullopt : std::optional(floor);
 }
 
 std::optional<LogPosition> compute_floor_without_silent_voters(const RestartInputs& inputs,
                                                                Instant now) {
-  // A silent voter could form a quorum with the original of a copied store.
-  if (inputs.store.is_copy && find_awaited_voter(inputs, now)) {
-    return std::nullopt;
-  }
   const LogPosition damaged_position = inputs.store.record.damaged_position;
   if (!inputs.store.matches_recorded_mark() || damaged_position == kUnknownPosition ||
       now - inputs.start_time < kSilentVoterTimeout) {
@@ -104,7 +89,7 @@ std::optional<LogPosition> compute_floor_without_silent_voters(const RestartInpu
   count_rare_path<"replication.silent_voter_waived">();
   // A committed position never blocks an election among intact logs, and still protects against a
   // rollback that is newer than the manager's record.
-  return std::max(compute_floor_of_matching_store(inputs, now), damaged_position);
+  return std::max(inputs.answers.best_commit_position, damaged_position);
 }
 
 void lower_floor(std::optional<LogPosition>& floor, LogPosition position) {
@@ -153,8 +138,8 @@ bool RestartInputs::Store::is_intact() const {
 RestartDecision decide_restart(const RestartInputs& inputs, Instant now) {
   const RestartInputs::Store& store = inputs.store;
   const bool has_all_answers = have_all_voters_answered(inputs, now);
-  const bool may_have_lost_entries = !store.matches_recorded_mark() || store.is_copy ||
-                                     store.record.damaged_position != LogPosition{};
+  const bool may_have_lost_entries =
+      !store.matches_recorded_mark() || store.record.damaged_position != LogPosition{};
   RestartFloors floors = inputs.floors;
   // Until a probe reaches it, a primary can count an acknowledgement from before the restart, and
   // so commit an entry that the first answers lack. Later answers include every such entry.
@@ -232,16 +217,6 @@ LogPosition compute_reported_floor(const RestartInputs& inputs) {
                     inputs.spare.hedge_floor.value_or(LogPosition{}));
   }
   return floor;
-}
-
-std::optional<Member> find_awaited_voter(const RestartInputs& inputs, Instant now) {
-  for (const Member& voter : inputs.answers.best_membership.list_all_voters()) {
-    if (voter != inputs.self && !inputs.answers.round_answers.contains(voter.id) &&
-        !is_reported_lost(inputs, voter.id, now)) {
-      return voter;
-    }
-  }
-  return std::nullopt;
 }
 
 }  // namespace steadydisk

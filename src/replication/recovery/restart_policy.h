@@ -59,7 +59,6 @@ struct RestartInputs {
     RestartRecord record;
     // When `record` was compared with the manager's record of the store.
     std::optional<Instant> comparison_time;
-    bool is_copy = false;
     LogPosition last_position;  // Of the log, which excludes suspended entries.
     bool has_suspended_entries = false;
     // Precedes the first entry that a release up to 0.2.0 may have torn without proof.
@@ -108,7 +107,5 @@ RestartDecision decide_restart(const RestartInputs& inputs, Instant now);
 std::optional<UnrecoverableTail> find_unrecoverable_tail(const RestartInputs& inputs, Instant now);
 // What another voter's restart check must cover. It also exists before the vote floor does.
 LogPosition compute_reported_floor(const RestartInputs& inputs);
-// A voter that has not answered the current round, and is not reported as lost.
-std::optional<Member> find_awaited_voter(const RestartInputs& inputs, Instant now);
 
 }  // namespace steadydisk

@@ -42,7 +42,6 @@ struct RestartCase {
   std::string name;
   RestartRecord record;
   bool has_manager = true;
-  bool is_copy = false;
   Voter second;
   Voter third;
   RestartInputs::Spare spare{.hedge_floor = LogPosition{}};
@@ -80,7 +79,6 @@ struct RestartedMember {
             .self = kSelf,
             .store = {.record = row.record,
                       .comparison_time = row.has_manager ? std::optional(Instant{}) : std::nullopt,
-                      .is_copy = row.is_copy,
                       .last_position = kCommitted,
                       .has_suspended_entries = row.record.damaged_position == kWrite},
             .spare = row.spare,
@@ -146,7 +144,6 @@ std::vector<RestartCase> list_single_faults() {
       {.name = "CorruptWriteThatNoOtherVoterStored",
        .record = kCorruptWrite,
        .expected_floor = kCommitted},
-      {.name = "CopiedStore", .is_copy = true, .third = kHoldsWrite, .expected_floor = kWrite},
   };
 }
 
@@ -220,7 +217,6 @@ std::vector<RestartCase> list_limits_of_recovery() {
       {.name = "OldDiskAndLostVoter", .record = kRolledBack, .third = kLost},
       {.name = "TwoOldDisks", .record = kRolledBack, .third = kHasOldDisk},
       {.name = "ThreeOldDisks", .record = kRolledBack, .second = kHasOldDisk, .third = kHasOldDisk},
-      {.name = "CopiedStoreAndSilentVoter", .is_copy = true, .third = kSilent},
   };
 }
 

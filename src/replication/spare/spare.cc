@@ -19,10 +19,7 @@ constexpr Duration kMaxProbeInterval = 30s;
 }  // namespace
 
 Spare::Spare(NodeContext& node, StoredReplica& stored, std::optional<StoreMark> restart_mark)
-    : node_(node),
-      stored_(stored),
-      is_restarted_(restart_mark.has_value()),
-      probe_timer_(node.runtime.loop) {
+    : node_(node), stored_(stored), probe_timer_(node.runtime.loop) {
   if (restart_mark) {
     ReplicaMetadata metadata = stored.get_metadata();
     record_restart(metadata, *restart_mark);
@@ -36,8 +33,8 @@ SpareIntegrity Spare::get_integrity() const {
   if (restart && may_have_lost_records(*restart)) {
     return SpareIntegrity::kDamaged;
   }
-  return is_copied() || (restart && restart->mark != StoreMark{}) ? SpareIntegrity::kUnverified
-                                                                  : SpareIntegrity::kIntact;
+  return restart && restart->mark != StoreMark{} ? SpareIntegrity::kUnverified
+                                                 : SpareIntegrity::kIntact;
 }
 
 void Spare::compare_with_record(StoreMark recorded_mark) {

@@ -21,8 +21,6 @@ class Spare {
   GroupId get_group_id() const { return stored_.get_group_id(); }
   Term get_promised_term() const { return stored_.get_metadata().promised_term; }
   SpareIntegrity get_integrity() const;
-  // The original of a copied store may hold this spare's entries, so the manager must replace it.
-  bool is_copied() const { return is_restarted_ && node_.is_store_copy; }
 
   // Call once after a restart, with the manager's record of the store.
   void compare_with_record(StoreMark recorded_mark);
@@ -67,7 +65,6 @@ class Spare {
 
   NodeContext& node_;
   StoredReplica& stored_;
-  const bool is_restarted_;
   PartialCopies partial_copies_{node_, stored_, /*on_saved=*/[] {}};
   size_t log_bytes_ = 0;    // This spare's part of NodeContext::spare_log_bytes.
   bool is_sealed_ = false;  // A SealRequest has arrived since the log was last empty.

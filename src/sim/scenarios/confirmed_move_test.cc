@@ -4,27 +4,13 @@
 namespace steadydisk::sim {
 namespace {
 
-// Each test makes a copied store wait for a voter, and ends the wait with `node confirm-move`.
-class ConfirmedMoveTest : public CopiedStoreTest {
- protected:
-  using CopiedStoreTest::CopiedStoreTest;
-
-  void expect_wait_for(const NodeHost& voter) {
-    start_write(0, 9);
-    EXPECT_FALSE(wait_for_requests(30s));
-    expect_cause_to_name_wait(voter);
-  }
-  void expect_recovery_after_confirmation() {
-    confirm_move();
-    EXPECT_TRUE(wait_for_requests());
-    EXPECT_TRUE(verify_volume());
-  }
-};
+// In each test a group needs the vote of a copied store.
+using ConfirmedMoveTest = CopiedStoreTest;
 
 TEST_F(ConfirmedMoveTest, EndsTheWaitForADeadVoterAlsoAcrossRestarts) {
   lagging_voter.crash(CrashKind::kPowerLoss);
-  move_store_to_other_host();
-  expect_wait_for(lagging_voter);
+  copy_store_to_other_host();
+  expect_write_to_wait_for_confirmation();
   expect_recovery_after_confirmation();
   manager.crash(CrashKind::kKill);
   manager.start();
@@ -35,16 +21,16 @@ TEST_F(ConfirmedMoveTest, EndsTheWaitForADeadVoterAlsoAcrossRestarts) {
 TEST_F(ConfirmedMoveTest, EndsTheWaitForAVoterWhoseDeviceHangs) {
   lagging_voter.get_disk().set_hanging(true);
   ASSERT_TRUE(write_chunk(0, 2));
-  move_store_to_other_host();
-  expect_wait_for(lagging_voter);
+  copy_store_to_other_host();
+  expect_write_to_wait_for_confirmation();
   expect_recovery_after_confirmation();
 }
 
 TEST_F(ConfirmedMoveTest, EndsTheWaitForAVoterThatOnlyTheCopyCannotReach) {
   world.get_network().set_partitioned("other", lagging_voter.get_name(), true);
   world.get_network().set_partitioned(current_voter.get_name(), lagging_voter.get_name(), true);
-  move_store_to_other_host();
-  expect_wait_for(lagging_voter);
+  copy_store_to_other_host();
+  expect_write_to_wait_for_confirmation();
   expect_recovery_after_confirmation();
 }
 
@@ -52,21 +38,28 @@ TEST_F(ConfirmedMoveTest, StatusNamesTheCopyOfADetachedVolume) {
   volume.reset();
   ASSERT_TRUE(execute_request("detach_volumes { names: 'v' }"));
   lagging_voter.crash(CrashKind::kPowerLoss);
-  move_store_to_other_host();
+  copy_store_to_other_host();
   const auto names_command = testing::Contains(testing::HasSubstr("`node confirm-move node0`"));
   EXPECT_THAT(get_status().causes(), names_command);
-  confirm_move();
+  ASSERT_TRUE(confirm_move());
   world.run_for(5s);
   EXPECT_THAT(get_status().causes(), testing::Not(names_command));
   EXPECT_EQ(get_status().unavailable_group_count(), 0);
 }
 
 TEST_F(ConfirmedMoveTest, DoesNotCoverALaterCopy) {
-  confirm_move();
+  ASSERT_TRUE(confirm_move());
   lagging_voter.crash(CrashKind::kPowerLoss);
-  move_store_to_other_host();
-  expect_wait_for(lagging_voter);
+  copy_store_to_other_host();
+  expect_write_to_wait_for_confirmation();
   expect_recovery_after_confirmation();
+}
+
+TEST_F(ConfirmedMoveTest, FailsForANodeThatIsDownWithoutAWaitingCopy) {
+  copy_store_to_other_host();
+  process.crash(CrashKind::kKill);
+  world.run_for(5s);
+  EXPECT_FALSE(confirm_move());
 }
 
 // The original starts again by mistake, after a voter has learned the copy's address.
@@ -77,7 +70,7 @@ TEST_F(ConfirmedMoveTest, RestartedOriginalServesNoOlderData) {
   process.crash(CrashKind::kKill);
   replace_isolated_original();
   copied_node_name = first.get_name();
-  confirm_move();
+  ASSERT_TRUE(confirm_move());
   ASSERT_TRUE(write_chunk(0, 3));
   start_other_process();
   leave_only_original_and_lagging_voter();
@@ -100,11 +93,6 @@ class ConfirmedMoveAfterChangeTest : public ConfirmedMoveTest {
     }
     return nullptr;
   }
-  void expect_refusal_to_name_confirmation(const NodeHost& silent_voter) {
-    const auto removal = force_node_removal(silent_voter);
-    ASSERT_FALSE(removal);
-    EXPECT_THAT(removal.error().message, testing::HasSubstr("`node confirm-move"));
-  }
 };
 
 TEST_F(ConfirmedMoveAfterChangeTest, EndsTheWaitOfARetiredCopyWhileAnotherRetiredMemberIsAbsent) {
@@ -125,8 +113,8 @@ TEST_F(ConfirmedMoveAfterChangeTest, EndsTheWaitOfARetiredCopyWhileAnotherRetire
   silent_voter->crash(CrashKind::kPowerLoss);
   world.run_for(2s);
   start_copy_of(*voters[2]);
-  expect_wait_for(*silent_voter);
-  expect_refusal_to_name_confirmation(*silent_voter);
+  expect_write_to_wait_for_confirmation();
+  EXPECT_FALSE(force_node_removal(*silent_voter));
   expect_recovery_after_confirmation();
 }
 
@@ -149,8 +137,8 @@ TEST_F(ConfirmedMoveAfterChangeTest, EndsTheWaitOfACopyThatHasMissedAChange) {
   original.crash(CrashKind::kKill);
   silent_voter->crash(CrashKind::kPowerLoss);
   start_copy_of(original);
-  expect_wait_for(*silent_voter);
-  expect_refusal_to_name_confirmation(*silent_voter);
+  expect_write_to_wait_for_confirmation();
+  EXPECT_FALSE(force_node_removal(*silent_voter));
   expect_recovery_after_confirmation();
 }
 

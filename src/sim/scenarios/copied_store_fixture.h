@@ -37,11 +37,18 @@ class CopiedStoreTest : public ClusterFixture {
                    world.schedule_event(0ns, [this] { process.crash(CrashKind::kKill); });
                  });
   }
-  void move_store_to_other_host(uint64_t file_identity = kOtherFileIdentity) {
+  void copy_store_to_other_host(uint64_t file_identity = kOtherFileIdentity) {
     first.crash(CrashKind::kKill);
     disk.restore_image(first.get_disk().get_image());
     start_other_process(file_identity);
     world.run_for(5s);
+  }
+  void move_store_to_other_host(uint64_t file_identity = kOtherFileIdentity) {
+    copy_store_to_other_host(file_identity);
+    if (file_identity != kHostFileIdentity) {
+      ASSERT_TRUE(confirm_move());
+      world.run_for(5s);
+    }
   }
   void isolate_host(const std::string& host) {
     for (const std::string& peer :
@@ -96,16 +103,24 @@ class CopiedStoreTest : public ClusterFixture {
     return execute_request(
         fmt::format("change_nodes {{ names: '{}' action: REMOVE force: true }}", host.get_name()));
   }
-  void expect_cause_to_name_wait(const NodeHost& silent_voter) {
-    EXPECT_THAT(get_status().causes(),
-                testing::Contains(testing::AllOf(
-                    testing::HasSubstr(fmt::format("the copied store of {} waits for {}",
-                                                   copied_node_name, silent_voter.get_name())),
-                    testing::HasSubstr(fmt::format("`node confirm-move {}`", copied_node_name)))));
+  bool does_status_name_confirmation() {
+    return testing::Value(get_status().causes(), testing::Contains(testing::HasSubstr(fmt::format(
+                                                     "`node confirm-move {}`", copied_node_name))));
   }
-  void confirm_move() {
-    EXPECT_TRUE(execute_request(
-        fmt::format("change_nodes {{ names: '{}' action: CONFIRM_MOVE }}", copied_node_name)));
+  Result<proto::AdminReply> confirm_move() {
+    return execute_request(
+        fmt::format("change_nodes {{ names: '{}' action: CONFIRM_MOVE }}", copied_node_name));
+  }
+  void expect_write_to_wait_for_confirmation() {
+    start_write(0, 9);
+    EXPECT_FALSE(wait_for_requests(30s));
+    EXPECT_TRUE(does_status_name_confirmation());
+  }
+  void expect_recovery_after_confirmation() {
+    ASSERT_TRUE(confirm_move());
+    EXPECT_TRUE(wait_for_requests());
+    EXPECT_TRUE(verify_volume());
+    EXPECT_FALSE(does_status_name_confirmation());
   }
   void start_copy_of(NodeHost& original) {
     copied_node_name = original.get_name();

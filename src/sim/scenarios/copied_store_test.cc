@@ -25,8 +25,8 @@ TEST_F(CopiedStoreTest, OriginalOfAnImageServesNoOlderData) {
 }
 
 // The original commits a write after the copy is made, and its one backup never learns of the
-// commit. That backup answers the copy, and stops before it can win an election.
-TEST_F(CopiedStoreTest, CopyKeepsItsVoteFloorUntilItsLogReachesIt) {
+// commit. That backup reaches the copy, and stops before it can win an election.
+TEST_F(CopiedStoreTest, CopyDoesNotDropAWriteThatTheOriginalHasCommitted) {
   SimulatedNetwork& network = world.get_network();
   const std::vector<NodeHost*> voters = list_voters();
   NodeHost& original = *voters[0];
@@ -54,26 +54,24 @@ TEST_F(CopiedStoreTest, CopyKeepsItsVoteFloorUntilItsLogReachesIt) {
   volume = open_export("v");
   start_read(*volume, 0, 2);
   EXPECT_FALSE(wait_for_requests(30s));
-  expect_cause_to_name_wait(holder);
+  EXPECT_TRUE(does_status_name_confirmation());
   network.heal_partitions();
   holder.start();
   EXPECT_TRUE(wait_for_requests());
 }
 
-// The voter's disk was declared lost, but it runs.
-TEST_F(CopiedStoreTest, OriginalAndAForciblyRemovedVoterServeNoOlderData) {
+// The removed voter could run, and form a quorum with the original.
+TEST_F(CopiedStoreTest, ForcedRemovalOfAVoterGivesTheCopyNoVote) {
   move_store_to_other_host();
   isolate_host(lagging_voter.get_name());
   world.get_network().set_partitioned("gateway0", manager.get_name(), true);
   replace_isolated_original();
-  ASSERT_TRUE(force_node_removal(lagging_voter));
-  ASSERT_TRUE(write_chunk(0, 3));
-  leave_only_original_and_lagging_voter();
-  run_expected_failure([&] { expect_no_older_data(); });
+  EXPECT_FALSE(force_node_removal(lagging_voter));
+  expect_write_to_wait_for_confirmation();
 }
 
-TEST_F(CopiedStoreTest, OriginalDoesNotRegainItsAddress) {
-  move_store_to_other_host();
+TEST_F(CopiedStoreTest, OriginalOfAnImageDoesNotRegainItsAddress) {
+  move_store_to_other_host(kHostFileIdentity);
   replace_isolated_original();
   first.crash(CrashKind::kKill);
   world.get_network().heal_partitions();
@@ -87,70 +85,61 @@ TEST_F(CopiedStoreTest, MovedDiskServesWithASilentVoter) {
   EXPECT_TRUE(write_chunk(0, 2));
 }
 
-TEST_F(CopiedStoreTest, CopyWaitsAcrossRestartsUntilTheSilentVoterIsRemoved) {
+TEST_F(CopiedStoreTest, CopyWaitsAcrossRestartsAlthoughEveryVoterWasReachable) {
+  copy_store_to_other_host();
   lagging_voter.crash(CrashKind::kPowerLoss);
-  move_store_to_other_host();
   manager.crash(CrashKind::kKill);
   manager.start();
   start_other_process();
+  expect_write_to_wait_for_confirmation();
+  expect_recovery_after_confirmation();
+}
+
+TEST_F(CopiedStoreTest, CopyAtTheSameAddressDoesNotVoteWithoutAManager) {
+  move_store_to_other_host();
+  manager.crash(CrashKind::kKill);
+  start_other_process(kOtherFileIdentity + 1);
+  world.run_for(30s);
+  lagging_voter.crash(CrashKind::kPowerLoss);
   start_write(0, 2);
   EXPECT_FALSE(wait_for_requests(30s));
-  expect_cause_to_name_wait(lagging_voter);
-  const auto removal = force_node_removal(lagging_voter);
-  EXPECT_TRUE(wait_for_requests()) << (removal ? "" : removal.error().message);
-  EXPECT_TRUE(verify_volume());
+  manager.start();
+  world.run_for(10s);
+  expect_recovery_after_confirmation();
 }
 
-TEST_F(CopiedStoreTest, CopyLearnsOfARemovalWhileAPrimaryRuns) {
-  first.crash(CrashKind::kKill);
-  ASSERT_TRUE(write_chunk(0, 2));
-  world.run_for(1s);
-  const std::string primary_name = get_group().primary();
-  NodeHost& backup = primary_name == current_voter.get_name() ? lagging_voter : current_voter;
-  backup.crash(CrashKind::kPowerLoss);
-  disk.restore_image(first.get_disk().get_image());
+TEST_F(CopiedStoreTest, ConfirmationSurvivesACatalogRestore) {
+  const auto backup = cluster.get_etcd().get_items();
+  move_store_to_other_host();
+  manager.crash(CrashKind::kKill);
+  cluster.get_etcd().set_items(backup);
+  manager.start();
   start_other_process();
-  world.run_for(5s);
-  ASSERT_EQ(get_group().primary(), primary_name);
-  ASSERT_TRUE(force_node_removal(backup));
-  world.run_for(5s);
-  EXPECT_EQ(get_status().health(), "degraded");
-  EXPECT_TRUE(write_chunk(0, 3));
+  world.run_for(30s);
+  lagging_voter.crash(CrashKind::kPowerLoss);
+  EXPECT_TRUE(write_chunk(0, 2));
 }
 
-TEST_F(CopiedStoreTest, VerifiedCopyRestartsLikeAnyStore) {
+TEST_F(CopiedStoreTest, ConfirmedCopyRestartsLikeAnyStore) {
   move_store_to_other_host();
   lagging_voter.crash(CrashKind::kPowerLoss);
   start_other_process();
   EXPECT_TRUE(write_chunk(0, 2));
 }
 
-TEST_F(CopiedStoreTest, OutdatedCopyReplacesOnlyAnOriginalThatStaysAbsent) {
+TEST_F(CopiedStoreTest, WaitingCopyNeverReplacesItsOriginal) {
   disk.restore_image(first.get_disk().get_image());
   ASSERT_TRUE(write_all_chunks(2));
-  world.run_for(30s);
   start_other_process();
   expect_other_process_to_be_refused("another running process");
 
-  // The catalog remembers the duplicate for a new leader.
   first.crash(CrashKind::kKill);
-  manager.crash(CrashKind::kKill);
-  manager.start();
-  // Each refused start writes to the journal.
-  for (int count = 0; count < 200; ++count) {
-    start_other_process();
-    ASSERT_NO_FATAL_FAILURE(expect_other_process_to_be_refused("has a newer copy"));
-  }
+  start_other_process();
+  world.run_for(11min);
+  EXPECT_NE(get_registered_address(), "other:7100");
   first.start();
-  ASSERT_EQ(wait_until_healthy(), std::nullopt);
-
-  start_other_process();
   expect_other_process_to_be_refused("another running process");
-  first.crash(CrashKind::kKill);
-  world.run_for(10min);
-  start_other_process();
-  world.run_for(10s);
-  EXPECT_EQ(get_registered_address(), "other:7100");
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
   EXPECT_TRUE(verify_volume());
 }
 
@@ -182,33 +171,15 @@ class RetiredCopiedStoreTest : public CopiedStoreTest,
     world.run_for(2s);
     disk.restore_image(original.get_disk().get_image());
     start_other_process();
-    start_write(0, 2);
-    ASSERT_FALSE(wait_for_requests(30s));
-  }
-  void expect_recovery_after_removal() {
-    const auto removal = force_node_removal(*silent_voter);
-    ASSERT_TRUE(removal) << removal.error().message;
-    EXPECT_TRUE(wait_for_requests());
-    EXPECT_TRUE(verify_volume());
   }
 
   NodeHost* silent_voter = nullptr;
   NodeHost* replacement = nullptr;
 };
 
-TEST_P(RetiredCopiedStoreTest, RemovalOfTheSilentVoterEndsTheWait) {
-  expect_cause_to_name_wait(*silent_voter);
-  expect_recovery_after_removal();
-}
-
-// The joint membership has no quorum without both the silent voter and the replacement.
-TEST_P(RetiredCopiedStoreTest, RemovalIsRefusedWhileTheReplacementIsDown) {
-  replacement->crash(CrashKind::kKill);
-  world.run_for(30s);
-  ASSERT_FALSE(force_node_removal(*silent_voter));
-  replacement->start();
-  world.run_for(30s);
-  expect_recovery_after_removal();
+TEST_P(RetiredCopiedStoreTest, ConfirmationEndsTheWait) {
+  expect_write_to_wait_for_confirmation();
+  expect_recovery_after_confirmation();
 }
 
 INSTANTIATE_TEST_SUITE_P(Clusters, RetiredCopiedStoreTest,

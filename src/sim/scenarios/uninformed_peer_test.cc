@@ -1,7 +1,6 @@
 // A gateway or member that has not learned of a copied store still reaches the original.
 
 #include "sim/scenarios/copied_store_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -27,8 +26,8 @@ class UninformedPeerTest : public CopiedStoreTest {
   }
 };
 
-TEST_F(UninformedPeerTest, FencedGatewayReadsNoOlderDataFromTheOriginal) {
-  move_store_to_other_host();
+TEST_F(UninformedPeerTest, FencedGatewayReadsNoOlderDataFromTheOriginalOfAnImage) {
+  move_store_to_other_host(kHostFileIdentity);
   set_partitioned(get_gateway(0), manager);
   replace_isolated_original();
   ASSERT_EQ(get_status().degraded_group_count(), 0);
@@ -50,7 +49,7 @@ TEST_F(UninformedPeerTest, FencedGatewayReadsNoOlderDataFromTheOriginal) {
 }
 
 TEST_F(UninformedPeerTest, GatewayReadsFromTheOtherVoters) {
-  move_store_to_other_host();
+  move_store_to_other_host(kHostFileIdentity);
   set_partitioned(get_gateway(0), manager);
   replace_isolated_original();
   world.get_network().set_partitioned("gateway0", "other", false);
@@ -91,23 +90,13 @@ TEST_F(UninformedPeerTest, GatewayReadsFromAMovedStoreOnceItHasTheAddress) {
   EXPECT_TRUE(verify_volume());
 }
 
-// The restored catalog gives the lagging voter the original's address again.
-TEST_F(UninformedPeerTest, OriginalServesNoOlderDataAfterACatalogRestore) {
+// A restored catalog would give the lagging voter the original's address again.
+TEST_F(UninformedPeerTest, NoWriteOmitsBothTheOriginalAndAVoterThatHasHeardTheManager) {
   move_store_to_other_host();
-  const auto backup = cluster.get_etcd().get_items();
   set_partitioned(get_gateway(0), manager);
   replace_isolated_original();
   isolate_host(lagging_voter.get_name());
-  ASSERT_TRUE(write_chunk(0, 3));
-  for (Host* host : std::array<Host*, 3>{&manager, &first, &current_voter}) {
-    host->crash(CrashKind::kPowerLoss);
-  }
-  cluster.get_etcd().set_items(backup);
-  set_partitioned(lagging_voter, manager, false);
-  manager.start();
-  world.run_for(60s);
-  leave_only_original_and_lagging_voter();
-  run_expected_failure([&] { expect_no_older_data(); });
+  expect_write_to_wait_for_confirmation();
 }
 
 class UninformedMemberTest : public UninformedPeerTest {
@@ -148,7 +137,7 @@ TEST_F(UninformedMemberTest, CopiedSpareDoesNotDenyAWriteOfItsOriginal) {
   ASSERT_NO_FATAL_FAILURE(secure_write_on_original_spare());
   start_read(*volume, 0, 2);
   EXPECT_FALSE(wait_for_requests(30s));
-  expect_cause_to_name_wait(*primary);
+  EXPECT_TRUE(does_status_name_confirmation());
   primary->start();
   EXPECT_TRUE(wait_for_requests());
 }
@@ -162,48 +151,13 @@ TEST_F(UninformedMemberTest, ConfirmedMoveEndsTheWaitBesideACopiedSpare) {
   voters[1]->start();
   voters[2]->start();
   start_copy_of(original);
-  start_write(0, 2);
-  EXPECT_FALSE(wait_for_requests(30s));
-  expect_cause_to_name_wait(*voters[0]);
-  confirm_move();
-  EXPECT_TRUE(wait_for_requests());
-  EXPECT_TRUE(verify_volume());
+  expect_write_to_wait_for_confirmation();
+  expect_recovery_after_confirmation();
 }
 
-TEST_F(UninformedMemberTest, CopiedSpareIsReplaced) {
-  NodeHost& original = find_node(get_group().spare());
-  original.crash(CrashKind::kKill);
-  start_copy_of(original);
-  world.run_for(10s);
-  EXPECT_TRUE(get_group().is_spare_ready());
-  EXPECT_THAT(get_status().causes(), testing::Not(testing::Contains(testing::HasSubstr("copy"))));
-}
-
-class CopiedSpareTest : public UninformedPeerTest {
- protected:
-  CopiedSpareTest() : UninformedPeerTest(5) {}
-};
-
-TEST_F(CopiedSpareTest, FormerSpareOfAnIncompleteGroupDoesNotKeepTheFlag) {
-  NodeHost& absent_voter = *list_voters()[1];
-  ASSERT_TRUE(execute_request(fmt::format(
-      "change_nodes {{ names: '{}' action: START_MAINTENANCE maintenance_seconds: 3600 }}",
-      absent_voter.get_name())));
-  absent_voter.crash(CrashKind::kKill);
-  world.run_for(10s);
-  ASSERT_TRUE(get_group().is_spare_ready());
-  NodeHost& original = find_node(get_group().spare());
-  original.crash(CrashKind::kKill);
-  start_copy_of(original);
-  world.run_for(10s);
-  ASSERT_EQ(get_registered_address(), "other:7100");
-  ASSERT_EQ(get_status().degraded_group_count(), 1);
-  EXPECT_THAT(get_status().causes(),
-              testing::Not(testing::Contains(testing::HasSubstr("runs a copy"))));
-}
-
-// The replacement is created before the copy starts, and becomes a voter after the copy may vote.
-TEST_F(UninformedMemberTest, OriginalAndAReplacementServeNoOlderData) {
+// The replacement is created before the copy starts, and hears no manager afterwards. With the
+// copy's vote, it would become a voter that accepts the original.
+TEST_F(UninformedMemberTest, CopyCommitsNoChangeOfMembership) {
   SimulatedNetwork& network = world.get_network();
   const std::vector<NodeHost*> voters = list_voters();
   NodeHost& original = *voters[0];
@@ -225,31 +179,15 @@ TEST_F(UninformedMemberTest, OriginalAndAReplacementServeNoOlderData) {
   start_copy_of(original);
   network.reset_connections(original.get_name());
   isolate_node(original);
-  while (get_registered_address() != "other:7100" && !exit_error) {
+  while (get_registered_address() != "other:7100" && !does_status_name_confirmation() &&
+         !exit_error) {
     world.run_for(10ms);
   }
   set_partitioned(*voters[2], manager, false);
   world.run_for(300ms);
   manager.crash(CrashKind::kKill);
-  // The gateway cannot reach the copy, so a voter that the replacement accepts leads afterwards.
-  ASSERT_TRUE(write_chunk(0, 2));
-  world.run_for(5s);
-
-  isolate_node(replacement);
-  ASSERT_TRUE(write_chunk(0, 3));
-  process.crash(CrashKind::kPowerLoss);
-  volume.reset();
-  for (Host* host : std::array<Host*, 3>{voters[1], voters[2], &get_gateway(0)}) {
-    host->crash(CrashKind::kPowerLoss);
-  }
-  network.reset_connections(replacement.get_name());
-  network.reset_connections(original.get_name());
-  world.run_for(30s);
-  network.heal_partitions();
-  get_gateway(0).start();
-  world.run_for(10s);
-  volume = open_export("v");
-  run_expected_failure([&] { expect_no_older_data(); });
+  start_write(0, 2);
+  EXPECT_FALSE(wait_for_requests(60s));
 }
 
 }  // namespace

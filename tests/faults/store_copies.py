@@ -1,5 +1,6 @@
 """Runs a copy of a node's data directory."""
 
+import re
 import shutil
 import signal
 from typing import Optional
@@ -24,19 +25,22 @@ def start_copy(cluster: ProcessCluster, advertised_address: Optional[str] = None
         "listen": address, "advertise": advertised_address or address,
         "data_directory": cluster.directory / "copy"}
     cluster.start_process(COPY)
-    wait_until(lambda: "joined the cluster" in cluster.read_log(COPY), "the copy joins")
+    wait_until(lambda: re.search("joined the cluster|node confirm-move", cluster.read_log(COPY)),
+               "the manager answers the copy")
 
 
 class PausedOriginal:
     """A copy replaces a paused node, which later resumes beside a voter that has missed a write.
 
     The cluster version is that of `first_binary`, which every daemon runs first. With
-    `has_same_address`, both processes advertise one relay.
+    `has_same_address`, both processes advertise one relay. With `is_confirmed`, an operator
+    falsely declares that the original has stopped.
     """
 
     def __init__(self, cluster: ProcessCluster, has_voter_answered_copy: bool = True,
                  first_binary: str = BINARY, lagging_binary: str = BINARY,
-                 has_same_address: bool = False, original_binary: str = BINARY) -> None:
+                 has_same_address: bool = False, original_binary: str = BINARY,
+                 is_confirmed: bool = False) -> None:
         self.cluster = cluster
         daemons = ["manager-0", ORIGINAL, LAGGING_NODE, THIRD_NODE, "gateway-0"]
         cluster.binaries = dict.fromkeys(daemons, first_binary)
@@ -71,8 +75,11 @@ class PausedOriginal:
             relay.target = (cluster.host, COPY_PORT)
             relay.resume_forwarding()
         start_copy(cluster, relay.address if has_same_address else None)
+        if is_confirmed:
+            cluster.run_command("node", "confirm-move", ORIGINAL)
         if has_voter_answered_copy:
-            wait_until(self.may_copy_vote, "the copy may vote")
+            if is_confirmed or "joined the cluster" in cluster.read_log(COPY):
+                wait_until(self.may_copy_vote, "the copy may vote")
             cluster.relays[LAGGING_NODE].start_partition()
 
     def may_copy_vote(self) -> bool:
