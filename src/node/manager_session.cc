@@ -40,6 +40,7 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   report.set_group_id(replica.get_group_id());
   report.set_is_complete(status.is_complete);
   report.set_is_verified(status.can_vote);
+  report.set_needs_rollback_record(status.needs_rollback_record);
   report.set_is_primary(status.is_primary);
   report.set_term(status.term);
   report.set_membership_version(status.membership_version);
@@ -258,9 +259,14 @@ void ManagerSession::handle_registered(const proto::NodeRegistered& registered) 
                                                 identity.start_count, recorded_mark.start_count)});
     return;
   }
+  parts_.context.may_have_former_disk = registered.has_former_disk();
   if (!std::exchange(has_compared_record_, true)) {
     // The verdict precedes the new start count in the journal, so a crash cannot hide a rollback.
-    parts_.replicas.compare_with_record(recorded_mark);
+    // An exempt voter keeps its old mark until its check ends, so no restart makes it intact.
+    parts_.replicas.compare_with_record(recorded_mark, [&](MemberId member_id) {
+      return registered.is_former_disk() &&
+             !std::ranges::binary_search(registered.superseded_member_ids(), member_id);
+    });
     spdlog::info("joined the cluster (node_id={} start_count={} replica_count={})",
                  registered.node_id(), registered.start_count(),
                  parts_.replicas.get_replicas().size());
@@ -339,6 +345,11 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
   for (const proto::OriginNotice& notice : commands.origin_notices()) {
     if (Replica* replica = parts_.replicas.find_replica(notice.member_id())) {
       replica->set_origin(make_origin_location(notice));
+    }
+  }
+  for (const MemberId member_id : commands.recorded_rollback_member_ids()) {
+    if (Replica* replica = parts_.replicas.find_replica(member_id)) {
+      replica->confirm_rollback_record();
     }
   }
   for (const proto::MemberLoss& loss : commands.losses()) {
@@ -473,6 +484,10 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   heartbeat.mutable_mark()->set_start_count(durable_start_count_);
   heartbeat.mutable_mark()->set_journal_sequence(store.get_journal_sequence());
   heartbeat.set_failure(failure_);
+  if (parts_.context.may_have_former_disk && failure_.empty()) {
+    parts_.context.may_have_former_disk = parts_.replicas.has_rolled_back_voter();
+  }
+  heartbeat.set_needs_former_disk(parts_.context.may_have_former_disk);
   *heartbeat.mutable_links() = parts_.peer_monitor.make_report();
   for (auto& [sender, relayed] : std::exchange(relayed_heartbeats_, {})) {
     *heartbeat.add_relayed_heartbeats() = std::move(relayed);

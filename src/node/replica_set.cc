@@ -77,9 +77,20 @@ void ReplicaSet::delete_replica(MemberId member_id) {
   }
 }
 
-void ReplicaSet::compare_with_record(StoreMark recorded_mark) {
+bool ReplicaSet::has_rolled_back_voter() const {
+  return std::ranges::any_of(replicas_, [](const auto& entry) {
+    const std::optional<RestartRecord>& restart =
+        entry.second.get_stored_replica().get_metadata().restart;
+    return restart && restart->is_rolled_back;
+  });
+}
+
+void ReplicaSet::compare_with_record(StoreMark recorded_mark,
+                                     absl::FunctionRef<bool(MemberId)> is_exempt) {
   for (auto& [member_id, replica] : replicas_) {
-    replica.compare_with_record(recorded_mark);
+    if (!is_exempt(member_id)) {
+      replica.compare_with_record(recorded_mark);
+    }
   }
   for (auto& [member_id, spare] : spares_) {
     spare.compare_with_record(recorded_mark);

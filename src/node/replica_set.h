@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <memory>
@@ -31,7 +32,9 @@ class ReplicaSet {
   Result<> create_replica(GroupId group_id, MemberId member_id, GroupState state,
                           ReplicaMetadata metadata);
   void delete_replica(MemberId member_id);
-  void compare_with_record(StoreMark recorded_mark);
+  // Omits the voters for which `is_exempt`. They continue as in a restart without a manager.
+  void compare_with_record(StoreMark recorded_mark, absl::FunctionRef<bool(MemberId)> is_exempt);
+  bool has_rolled_back_voter() const;
   // Every member falls silent, and clients are refused.
   void stop_replicas();
   // The members with a recovery that must not span a rise of the cluster version.

@@ -90,6 +90,13 @@ void Replica::compare_with_record(StoreMark recorded_mark) {
   }
 }
 
+void Replica::confirm_rollback_record() {
+  if (restart_check_) {
+    restart_check_->confirm_rollback_record();
+    update_roles();
+  }
+}
+
 void Replica::record_lost_member(MemberId member_id) {
   if (repair_retrier_) {
     repair_retrier_->record_lost_member(member_id);
@@ -651,6 +658,7 @@ void Replica::update_status() {
   status.is_committed_voter = contains_member(head.membership.voters, context_.self.id) &&
                               (!head.membership.is_joint() ||
                                contains_member(head.membership.outgoing_voters, context_.self.id));
+  status.needs_rollback_record = restart_check_ && restart_check_->needs_rollback_record();
   status.grant = head.fence.attachment.grant;
   if (head.base_state != BaseState::kNone) {
     status.base_cursor = get_base_end(context_);

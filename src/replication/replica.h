@@ -24,6 +24,7 @@ namespace steadydisk {
 struct ReplicaStatus {
   bool is_complete = false;
   bool can_vote = false;
+  bool needs_rollback_record = false;  // As in RestartDecision.
   bool is_primary = false;
   Term term = 0;
   uint64_t membership_version = 0;
@@ -61,6 +62,7 @@ class Replica {
 
   // Call once after a restart, with the manager's record of the store.
   void compare_with_record(StoreMark recorded_mark);
+  void confirm_rollback_record();
   void record_lost_member(MemberId member_id);
   void set_origin(OriginLocation origin);
   // Suspends filling for `delay`, because the member that this one replaces may return. It replaces

@@ -25,6 +25,8 @@ void add_placeholders(std::vector<proto::NodeRecord>& nodes, uint32_t highest_no
 
 void merge_nodes(std::vector<proto::NodeRecord>& nodes, const ClusterInventory& inventory) {
   std::ranges::sort(nodes, {}, &proto::NodeRecord::id);
+  // A restored record can lack members that were superseded after the backup.
+  std::ranges::for_each(nodes, &proto::NodeRecord::clear_former_disk);
   for (const auto& [store_id, node] : inventory.nodes) {
     add_placeholders(nodes, node.inventory.highest_node_id());
   }

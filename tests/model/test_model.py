@@ -38,6 +38,7 @@ CONFIGURATIONS = {
     "attachment": "attachment.pml",
     "clone": "clone.pml MAX_GENERATION=4",
     "store_copy": "store_copy.pml",
+    "former_disk": "former_disk.pml",
     "spare": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2",
     "spare_three_terms": f"{SPARE} MAX_TERM=3 MAX_INDEX=1",
     "spare_second_term": f"{SPARE} MAX_TERM=3 MAX_INDEX=2 HEDGED_TERM=2 MAX_RESTART_COUNT=1",
@@ -195,6 +196,8 @@ RULE_CONFIGURATIONS = {
     "STORE_NAMES_ONLY_ADMITTED_FILE": "store_copy",
     "CONFIRMED_COPY_IS_CURRENT": "store_copy",
     "CONFIRMED_ORIGINAL_HAS_STOPPED": "store_copy",
+    "ROLLED_BACK_VOTER_AWAITS_RECORD": "former_disk",
+    "SUPERSEDED_VOTER_IS_ROLLED_BACK": "former_disk",
 }
 
 PROPERTY_VIOLATION = re.compile(

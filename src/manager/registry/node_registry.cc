@@ -10,6 +10,7 @@
 #include "control/file_identity.h"
 #include "manager/registry/failure_detector.h"
 #include "manager/registry/node_fault.h"
+#include "manager/registry/store_rollback.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/volume_copy.h"
 
@@ -52,11 +53,6 @@ void add_address(const NodeState& node, proto::FromManager& message) {
   entry.set_node_id(node.record.id());
   entry.set_address(node.record.address());
   entry.set_is_replaced(node.record.is_replaced());
-}
-
-bool is_mark_lower(const proto::StoreMark& left, const proto::StoreMark& right) {
-  return std::pair(left.start_count(), left.journal_sequence()) <
-         std::pair(right.start_count(), right.journal_sequence());
 }
 
 // A moved disk and a renumbered host keep the file. A catalog that was restored from before the
@@ -379,8 +375,8 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   const bool is_new_session = std::ranges::count(record.recent_starts(), request.session_id(),
                                                  &proto::NodeRecord::Start::session_id) == 0;
   record.set_start_count(issue_start_count(record, request));
-  if (is_new_session && is_mark_lower(request.restart_mark(), record.mark())) {
-    record.set_rollback_start_count(record.start_count());
+  if (is_new_session) {
+    record_rollback(record, request);
   }
   record.set_is_replaced(false);
   record.set_order_epoch(context_.state.get_writer().get_order_epoch());
@@ -396,6 +392,7 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   reply.set_node_id(record.id());
   reply.set_start_count(record.start_count());
   *reply.mutable_recorded_mark() = record.mark();
+  describe_former_disk(record, request, reply);
   reply.set_is_store_copy(record.is_store_copy());
   context_.send_when_durable(id, std::move(message));
   if (is_address_changed) {
@@ -464,6 +461,10 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
   node->deadline = context_.get_time() + context_.options.node_timeout;
   node->is_late = false;
   raise_mark(*node, heartbeat.mark());
+  if (node->record.has_former_disk() && !heartbeat.needs_former_disk()) {
+    node->record.clear_former_disk();
+    context_.state.get_writer().put_record(node->record);
+  }
   node->failure = heartbeat.failure();
   node->presence.record_duplicate_report(heartbeat.duplicate_location());
   node->statistics = heartbeat.statistics();
@@ -494,12 +495,24 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
     context_.state.clear_reports(*node);
     node->replicas.reserve(heartbeat.replicas_size());
   }
+  bool must_save_record = false;
   for (const proto::ReplicaReport& report : heartbeat.replicas()) {
+    if (report.needs_rollback_record()) {
+      record_superseded_member(node->record, report.member_id());
+      get_commands(*node).add_recorded_rollback_member_ids(report.member_id());
+    }
+    // With this mark saved, a store that predates a new group is no evidence of its deletion.
+    const bool is_new_group = report.membership_version() == Membership::get_final_version(1) &&
+                              node->creation_request_times.contains(report.member_id());
+    must_save_record |= report.needs_rollback_record() || is_new_group;
     if (report.is_deleted()) {
       record_deletion(*node, report.member_id());
     } else {
       record_report(*node, report);
     }
+  }
+  if (must_save_record) {
+    context_.state.get_writer().put_record(node->record);
   }
   if (!node->failure.empty()) {
     set_liveness(context_, *node, NodeState::Liveness::kFailed);

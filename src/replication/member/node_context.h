@@ -73,6 +73,7 @@ struct NodeContext {
   Callback<MemberId> on_status_change;
 
   NodeId node_id = 0;
+  bool may_have_former_disk = false;  // See proto::NodeRegistered::has_former_disk.
   size_t log_cache_used_bytes = 0;
   size_t queued_fetch_count = 0;
   size_t spare_log_bytes = 0;

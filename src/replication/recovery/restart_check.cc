@@ -58,6 +58,11 @@ void RestartCheck::compare_with_record(StoreMark recorded_mark) {
   update_decision();
 }
 
+void RestartCheck::confirm_rollback_record() {
+  is_rollback_recorded_ = true;
+  update_decision();
+}
+
 void RestartCheck::add_contact(const Member& member) {
   if (member != context_.self && contacts_.size() < kMaxContactCount) {
     contacts_.emplace(member.id, member);
@@ -125,6 +130,8 @@ RestartInputs RestartCheck::collect_inputs() const {
           .start_time = start_time_,
           .store = {.record = *context_.get_metadata().restart,
                     .comparison_time = comparison_time_,
+                    .is_former_disk_valid =
+                        context_.node.may_have_former_disk && !is_rollback_recorded_,
                     .last_position = context_.log.get_last_position(),
                     .has_suspended_entries = !context_.log.get_suspended_entries().empty(),
                     .position_before_tear = position_before_tear_},

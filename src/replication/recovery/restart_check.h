@@ -17,6 +17,8 @@ class RestartCheck {
 
   // Call with the manager's record, before the node reports a new mark. Only the first call counts.
   void compare_with_record(StoreMark recorded_mark);
+  // Call when the manager has answered needs_rollback_record().
+  void confirm_rollback_record();
   // A member with an outdated membership learns of the current voters when they contact it.
   void add_contact(const Member& member);
   // The manager reports that the disk of `member_id` is gone. It repeats that while it is true.
@@ -26,6 +28,7 @@ class RestartCheck {
 
   // None until the member may vote and acknowledge. It can only fall afterwards.
   std::optional<LogPosition> get_vote_floor() const { return decision_.floors.vote_floor; }
+  bool needs_rollback_record() const { return decision_.needs_rollback_record; }
   LogPosition find_reported_floor() const;
   Term get_highest_term() const { return answers_.highest_term; }
   // As in RestartReply.
@@ -46,6 +49,7 @@ class RestartCheck {
   const Instant start_time_;
   const std::optional<LogPosition> position_before_tear_;
   std::optional<Instant> comparison_time_;
+  bool is_rollback_recorded_ = false;
   Term minimum_term_ = 0;  // What the second round makes the voters promise.
   std::map<MemberId, Member> contacts_;
   RestartAnswers answers_;

@@ -155,10 +155,14 @@ RestartDecision decide_restart(const RestartInputs& inputs, Instant now) {
       lower_floor(floors.complete_commit_floor, *floor);
     }
   }
-  if (inputs.spare.hedge_floor && floors.commit_floor) {
+  const bool has_both_floors = inputs.spare.hedge_floor && floors.commit_floor;
+  const bool needs_rollback_record =
+      has_both_floors && store.record.is_rolled_back && store.is_former_disk_valid;
+  if (has_both_floors && (floors.vote_floor || !needs_rollback_record)) {
     floors.vote_floor = std::max(floors.commit_floor, inputs.spare.hedge_floor);
   }
   return {.can_update_hedge_floor = store.is_intact() || has_all_answers,
+          .needs_rollback_record = needs_rollback_record,
           .floors = floors,
           .end_position = compute_end_position(store, floors)};
 }

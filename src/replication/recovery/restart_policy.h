@@ -59,6 +59,8 @@ struct RestartInputs {
     RestartRecord record;
     // When `record` was compared with the manager's record of the store.
     std::optional<Instant> comparison_time;
+    // The manager may still accept this member's state on the disk from before a rollback.
+    bool is_former_disk_valid = false;
     LogPosition last_position;  // Of the log, which excludes suspended entries.
     bool has_suspended_entries = false;
     // Precedes the first entry that a release up to 0.2.0 may have torn without proof.
@@ -89,6 +91,8 @@ struct RestartDecision {
   // The caller must discard the round's answers, and probe again. `floors` is then unchanged.
   bool needs_second_round = false;
   bool can_update_hedge_floor = false;
+  // The manager must record that the member votes on a rolled-back store.
+  bool needs_rollback_record = false;
   RestartFloors floors;
   // The check ends once the durable log has reached it. Absent until the check can end.
   std::optional<LogPosition> end_position;

@@ -235,6 +235,16 @@ TEST(RestartPolicyTest, OnlyAnIntactStoreSkipsTheSecondRound) {
   }
 }
 
+TEST(RestartPolicyTest, OldDiskSupersedesTheFormerOneOnlyWhenItCouldVote) {
+  RestartedMember member({.record = kRolledBack, .third = kHasOldDisk});
+  member.inputs.store.is_former_disk_valid = true;
+  EXPECT_FALSE(decide_restart(member.inputs, member.now).needs_rollback_record);
+  add_answer(kThird, {}, member.now, member.answers);
+  const RestartDecision decision = decide_restart(member.inputs, member.now);
+  EXPECT_TRUE(decision.needs_rollback_record);
+  EXPECT_EQ(decision.floors.vote_floor, std::nullopt);
+}
+
 TEST(RestartPolicyTest, LaterAnswersNeverRaiseTheVoteFloor) {
   RestartedMember member({.record = kRolledBack});
   member.inputs.floors = decide_restart(member.inputs, member.now).floors;

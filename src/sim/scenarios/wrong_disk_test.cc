@@ -1,5 +1,4 @@
 #include "sim/scenarios/cluster_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -34,8 +33,53 @@ TEST_F(WrongDiskTest, VolumeServesOnceTwoNodesHaveTheirRightDisksAgain) {
   ASSERT_TRUE(write_all_chunks(2));
   ASSERT_EQ(wait_until_healthy(), std::nullopt);
   restart_nodes(restart_nodes(old_images));
-  const bool is_readable = verify_volume();
-  run_expected_failure([&] { EXPECT_TRUE(is_readable); });
+  EXPECT_TRUE(verify_volume());
+}
+
+// The old images catch up one after the other, and then alone store a write.
+TEST_F(WrongDiskTest, RightDisksServeNoOlderDataOnceTheOldImagesHaveVoted) {
+  const Images old_images = restart_nodes();
+  ASSERT_TRUE(write_all_chunks(2));
+  Images right_images;
+  for (size_t index = 0; index < right_images.size(); ++index) {
+    world.run_for(5s);
+    NodeHost& node = *cluster.get_nodes()[index];
+    node.crash(CrashKind::kPowerLoss);
+    right_images[index] = node.get_disk().get_image();
+    node.get_disk().restore_image(old_images[index]);
+    node.set_damaged(true);
+    node.start();
+    world.run_for(5s);
+    ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  }
+  cluster.get_nodes()[2]->crash(CrashKind::kKill);
+  ASSERT_TRUE(write_chunk(0, 3));
+  volume.reset();
+  get_gateway(0).crash(CrashKind::kKill);
+  restart_nodes(right_images);
+  cluster.get_nodes()[2]->start();
+  world.run_for(30s);
+  EXPECT_EQ(get_status().unavailable_group_count(), 1);
+}
+
+TEST_F(WrongDiskTest, VolumeStaysAttachedIfItsManagerAndGatewayRestartBesideOldImages) {
+  restart_nodes();
+  // The images are as new as the marks that the manager saves periodically.
+  const Images old_images{cluster.get_nodes()[0]->get_disk().get_image(),
+                          cluster.get_nodes()[1]->get_disk().get_image()};
+  ASSERT_TRUE(execute_request("create_volumes { names: 'new' size_bytes: 4194304 }"));
+  ASSERT_TRUE(execute_request("attach_volumes { names: 'new' gateway: 'gateway0' }"));
+  ManagerHost& manager = *cluster.get_managers().front();
+  volume.reset();
+  for (Host* host : std::array<Host*, 3>{&manager, cluster.get_nodes()[2].get(), &get_gateway(0)}) {
+    host->crash(CrashKind::kKill);
+  }
+  restart_nodes(old_images);
+  manager.start();
+  get_gateway(0).start();
+  world.run_for(30s);
+  EXPECT_EQ(execute_request("list_volumes { name: 'new' }").value().volumes(0).gateway(),
+            "gateway0");
 }
 
 TEST_F(WrongDiskTest, VolumeStaysAttachedIfItsOnlyCopyStartsLate) {

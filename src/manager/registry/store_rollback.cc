@@ -1,0 +1,63 @@
+#include "manager/registry/store_rollback.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace steadydisk {
+namespace {
+
+// Every state of the rolled-back store has end_start_count or a later one.
+bool is_former_disk(const proto::NodeRecord& record, const proto::StoreMark& mark) {
+  return record.has_former_disk() && is_mark_lower(mark, record.mark()) &&
+         !is_mark_lower(mark, record.former_disk().mark()) &&
+         mark.start_count() < record.former_disk().end_start_count();
+}
+
+}  // namespace
+
+bool is_mark_lower(const proto::StoreMark& left, const proto::StoreMark& right) {
+  return std::pair(left.start_count(), left.journal_sequence()) <
+         std::pair(right.start_count(), right.journal_sequence());
+}
+
+void record_rollback(proto::NodeRecord& record, const proto::RegisterNode& request) {
+  const bool is_rolled_back = is_mark_lower(request.restart_mark(), record.mark());
+  if (is_rolled_back) {
+    record.set_rollback_start_count(record.start_count());
+  }
+  if (is_former_disk(record, request.restart_mark())) {
+    record.mutable_former_disk()->set_has_returned(true);
+    return;
+  }
+  if (is_rolled_back || record.former_disk().has_returned()) {
+    record.clear_former_disk();
+  }
+  // At an earlier cluster version, a rolled-back voter does not wait for its record.
+  if (is_rolled_back && request.cluster_version() > kPreviousVersion) {
+    *record.mutable_former_disk()->mutable_mark() = record.mark();
+    record.mutable_former_disk()->set_end_start_count(record.start_count());
+  }
+}
+
+void describe_former_disk(const proto::NodeRecord& record, const proto::RegisterNode& request,
+                          proto::NodeRegistered& reply) {
+  if (is_former_disk(record, request.restart_mark())) {
+    reply.set_is_former_disk(true);
+    *reply.mutable_superseded_member_ids() = record.former_disk().superseded_member_ids();
+  } else {
+    reply.set_has_former_disk(record.has_former_disk());
+  }
+}
+
+void record_superseded_member(proto::NodeRecord& record, MemberId member_id) {
+  if (!record.has_former_disk()) {
+    return;
+  }
+  auto& member_ids = *record.mutable_former_disk()->mutable_superseded_member_ids();
+  if (!std::ranges::binary_search(member_ids, member_id)) {
+    member_ids.Add(member_id);
+    std::inplace_merge(member_ids.begin(), member_ids.end() - 1, member_ids.end());
+  }
+}
+
+}  // namespace steadydisk
