@@ -15,8 +15,7 @@ all members had that gap. A gap does not name its blocks, so any block could be 
 
 ## Fix
 
-The bug is open. Commit `4ffccaf` has the following fix and tests. It was removed, because it changes a recovery rule and had no complete
-independent reading.
+The fix was first withheld for lack of an independent reading. It was restored after that (by a model), and after [a simulation](bug-no-complete-copy.md) showed that the loss of the silent voter makes the wait permanent.
 
 Before an install, a member applies the suspended entries that the state shows to be committed. An unreadable write becomes
 corrupt versions, as if it had been corrupted after it was applied, so only its blocks wait. It needs no doubt, since it has committed.

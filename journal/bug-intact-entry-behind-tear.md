@@ -38,3 +38,5 @@ An independent reading (by a model) found two more executions. Both need an unac
 The first is also incomplete. The voters still differed if A was reported as lost after its repair, and before another had fetched it. Any rule by which A
 adopts its copy first has that interval, and B cannot tell whether A will return. Each attempt loses saved data after fewer faults than the divergence takes, so neither is in the product.
 A record for [partial copies](bug-partial-copies.md#an-attempt-to-keep-the-copies-on-the-device) would let A wait until the others have the write.
+
+From cluster version 4, [both executions are fixed](suspended-tail.md#rule-3-a-members-own-copy-needs-every-members-answer).

@@ -10,16 +10,16 @@ The simulator (seed 756514 at `88e03bb`, the only failure of 100,000).
 
 ## Cause
 
-Unknown.
+One corrupt block, one lost disk and a lagging voter: an install turned a committed, suspended entry into a gap that no member could fill.
 
 ## Fix
 
-None has been tried.
+[A member applies such entries before an install](bug-inherited-gap.md).
 
 ## Test
 
-None. `steadydisk_simulator --seed 756514` runs it.
+`SkippedWriteTest.OtherBlocksAreServedAfterTheSilentVoterIsLost`. The seed fails at `10ab197`, and passes at `01dbd58` with only that fix. Later commits draw other random values for it.
 
 ## Cost
 
-None yet.
+That of the fix.

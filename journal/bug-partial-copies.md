@@ -58,4 +58,4 @@ It is not in the product:
 | Use the late holder's copy alone for the blocks that it has intact | A voter with a [different doubt](bug-different-doubts.md) could undo the other blocks, which tears the write. |
 | One survivor keeps the intact blocks in its substitute, and the other the previous contents | The saved data then has one copy. |
 
-The next version of the cluster's format should give these copies a record.
+Version 4 [gives these copies a record](suspended-tail.md#rule-2-partial-copies-are-durable).

@@ -57,6 +57,8 @@ silent voter may have acknowledged it. Nothing shows that the group's other bloc
 | The previous contents of those blocks are corrupt too | The member stores no substitute that it could not undo, until the voter is reported as lost. | `CorruptWriteWaitTest` |
 | The cluster version is 1 | A doubtful write is a record that 0.1.0 cannot read. | `UnfinalizedCorruptWriteWaitTest` |
 
+Both have since ended. From cluster version 4 a substitute [names its previous versions](suspended-tail.md#rule-4-a-substitute-can-name-its-previous-versions), and no member runs at version 1.
+
 ## A loss that cannot be avoided
 
 Only B has stored a write, its copy is corrupt, and A's disk is lost. The saved blocks then give `EIO`. The survivors have the same

@@ -16,7 +16,8 @@ damaged position without entries. That also describes a tear that 0.1.0 has remo
 
 ## Fix
 
-The bug is open until `upgrade finalize`. Commit `d5b44dc` has the following fix, and `2a84985` the tests. They were removed, because the fix changes a
+No member of 0.3.0 runs at cluster version 1. An install caused the same loss at version 2, which [is fixed](suspended-tail.md#rule-1-an-install-keeps-matching-successors).
+The rest of this file describes an earlier attempt for version 1. Commit `d5b44dc` has the following fix, and `2a84985` the tests. They were removed, because the fix changes a
 recovery rule, and had neither a model nor a complete independent reading.
 
 The member appends the intact successors again, which gives the log that version 2 has.

@@ -444,7 +444,8 @@ UNIT_TESTS: dict[str, UnitTest] = {
         "SpareScenarioTest.VoterAdoptsTheSecuredWriteThatFollowsItsDoubtfulWrite"),
     "spare_deleted_before_final_membership": UnitTest(
         "sim_scenarios_test", "SpareScenarioTest.DrainedSpareKeepsItsWriteUntilTwoVotersHaveIt"),
-    "substitute_without_previous_data": UnitTest("replication_test", "OverlappingDoubtTest.*"),
+    "substitute_without_previous_data": UnitTest(
+        "replication_test", "UnfinalizedOverlappingDoubtTest.*"),
     "substitute_without_repair": UnitTest(
         "replication_test", "DoubtTest.CorruptPreviousDataIsRepairedBeforeTheSubstituteReplacesIt"),
     "unreadable_journal_block_is_fatal": UnitTest(
