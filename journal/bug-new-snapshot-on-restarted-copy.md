@@ -35,6 +35,11 @@ snapshot's entry altogether, as it can lack a write.
 
 `SnapshotSurvivorTest`. Five of its six cases with slow devices fail without the wait.
 
+## A takeover during the wait
+
+A deposed primary answered its committed updates at once, although a copy had yet to apply them. It now rejects them with `kNotPrimary`, so the client repeats the update, and the next primary waits.
+`SnapshotTakeoverTest` moves the takeover through eight delays, with each voter as the slow and sole survivor. 18 of its 24 cases failed before, and none shows another cause.
+
 ## Cost
 
 A journal write that followed a snapshot within 200 ms now follows it at once, so it is shared with fewer others. Each update

@@ -15,7 +15,7 @@ copies of acknowledged writes: the install of a primary's state, and the substit
 ## Rule 1: an install keeps matching successors
 
 If the stored tail has the state's position, with the same term, the entries above it stay, in the same atomic change. Readable ones rejoin the log.
-A member refuses an install while the replacement of an entry is not yet durable, since the install would skip the acknowledged successors of that entry instead of applying them.
+A member refuses an install while a replacement or an install below kept entries is not yet durable, since the install would skip the acknowledged successors instead of applying them.
 
 **Safety.** Two logs with one position are equal through it, so the result is the log that the member would have after receiving the entries one by one.
 The kept entries are not acknowledged until the primary has sent their positions: the match index is the state's.
@@ -39,8 +39,8 @@ From cluster version 4, a member saves each [partial copy](bug-partial-copies.md
 - durably before it substitutes an entry, and before an install removes suspended entries;
 - when it has applied or skipped the copy's index, and the write's blocks are in a gap or unrepaired.
 
-It releases the copy once the index is applied without a gap and none of its blocks is unrepaired, or once the applied state contradicts its position. A member saves at most 16 MiB, and
-never uses the store's reserve. Other copies stay in memory.
+It releases the copy once the index is applied without a gap and none of its blocks is unrepaired, or once the applied state contradicts its position. A member saves at most 16 MiB of received copies,
+outside the store's reserve. It removes no entry with an intact block until its own copy is saved.
 
 **Safety.** No rule for the use of a copy changes. A copy states that its holder once stored that position, and with which hedged position, which stays true. `tails.pml` already
 delivered copies at any later time. A saved copy is never applied as an entry, and each block is verified against the original checksum when it is used.
@@ -71,3 +71,61 @@ A member clears the indexes in its own record after a repair pass that began wit
 - A holder of a previous version learns of the record before or with anything that could replace it: the state precedes the versions when the entry is applied, and an install precedes its fill.
 - The undo reads exactly the named index, so a member that lacks that version, because its source had released it, undoes nothing. That source has the resolved version or has replaced it, so an ordinary repair ends the wait.
 - The record is bounded by the 256 doubtful writes, and the retained data by the blocks of the entries that they name. A clone's base has one index, so naming it retains as much as a snapshot of the new clone would.
+
+## Options that were not built
+
+| For | Option | Why not |
+| --- | --- | --- |
+| Rule 1 | Report every damaged position | It ends the stale read, but leaves the block unreadable, and two tears of 0.1.0 would stall a group for ever. |
+| Rule 1 | Append the successors again after the install | It is not atomic, and an unreadable entry cannot be appended. |
+| Rule 1 | A new field in `InstallState` | The loss would stay until `upgrade finalize`. |
+| Rule 2 | Keep only the removed entry's own slots | A spare drops its entry at the commit, so received copies need a record anyway. |
+| Rule 3 | Merge the own copy in one step (`0248261`) | It misses the holder that is reported as lost. Its two cases are now in `NamedIntactCopyTest`. |
+| Rule 4 | Each voter puts the previous contents into its own substitute | A silent voter is retired at once, and never receives the entry. |
+| Rule 4 | A hidden snapshot of the whole group | It retains up to the group's size for one block, and its release needs a log entry. |
+
+## Independent readings
+
+Two readings (by models), one of the rules and one of the code, found no loss beyond the first row.
+
+| Question | Answer |
+| --- | --- |
+| The first draft left an own copy in memory if it could not be saved. | The member now waits. |
+| Can kept entries of an older term commit? | Commits and acknowledgements end at the match index. `SuspendedTailInstallTest` shows it. |
+| Can a spare's offer of a lower term remove suspended entries? | `may_adopt_entry` refuses it. A rolled-back store reports its floor in any case. |
+| Does the kept tail fit the journal? | It takes about 100 bytes for each entry, so under 1 MB for the 8,192 requests that a primary admits. The journal has 1/128 of a small device. No test has a longer tail than its journal. |
+| Does 0.2.1 replay it? | By the reading of its code, yes. No run has shown it. |
+| B has undone the write already. | It then supplies its version, and its record still answers yes. |
+| B's doubt is unapplied, or not durable. | The answer covers its log and its suspended substitutes. After a crash, B can only copy a doubt whose holder has answered too. |
+| Is a named version visible? | Reads and change queries resolve by index, and it is real history. A record that the list of 256 evicts permits no undo. |
+| The previous version is a clone's uncopied base. | The index counts as unknown, so the member waits. |
+
+## Wrong guesses
+
+- A saved copy could travel in an inline batch. Recovery replays such a record even if its data is torn, so saving a copy again could destroy it. `StoreModelTest` found that within 1,000 new seeds. Such a batch is now never inline.
+- `tails.pml` was expected to need the condition that each voter has the entry before it answers. It has no counterexample without it, so the condition has no switch.
+
+## Tests
+
+Each rule was disabled by itself.
+
+| Without | These fail |
+| --- | --- |
+| Rule 1 | `InstallBelowSuspendedEntryTest`, `SuspendedTailInstallTest` |
+| Its wait for a sync | Two tests of `SuspendedTailInstallTest` |
+| Rule 2 | `NamedIntactCopyTest`, and three tests of partial copies |
+| Rule 3 | Three tests of `IntactCopyDoubtsTest` |
+| Rule 4 | `PreviousVersionTest`, `CorruptPreviousVersionTest` |
+| Its retention | Six of those, and 20 of 81 runs of `RandomOutageTest` with two corrupt writes |
+
+`RandomOutageTest` passed 11,011 runs, in which holders of partial copies now also stop. Two cases of `test_corrupt_tail_blocks.py` fail with the processes of 0.2.1.
+`tails.pml` has counterexamples without rules 1 and 3, and `previous_versions.pml` has four for rule 4. The simulator now waives the whole group's wait only in upgrades, and had no liveness failure in
+2,000 seeds with corrupt tails, a power loss and a lost host.
+
+## What remains
+
+- Rules 2 to 4 need cluster version 4. Their tests record the old results below it.
+- A suspended entry at a doubtful position, and its committed successors, still become a gap in an install. If the member with the substitute is then silent or lost, and the third voter has the same gap, the whole group waits or needs a salvage.
+  A fix would store a substitute that names its previous versions there. It has not been tried.
+- The proofs for [tears of 0.2.0](bug-write-torn-twice.md#no-fix-exists-for-two-corruptions) and for [a sole corrupt copy](bug-recovery-waits.md#a-loss-that-cannot-be-avoided) still hold, since each compares disks that are equal before this release starts.
+  The former need a store that 0.2.0 opened last, or a damaged position from one. `has_legacy_tail` keeps the cluster below version 4 until none is left.

@@ -447,7 +447,7 @@ UNIT_TESTS: dict[str, UnitTest] = {
     "substitute_without_previous_data": UnitTest(
         "replication_test", "UnfinalizedOverlappingDoubtTest.*"),
     "substitute_without_repair": UnitTest(
-        "replication_test", "DoubtTest.CorruptPreviousDataIsRepairedBeforeTheSubstituteReplacesIt"),
+        "replication_test", "UnfinalizedRepairTest.RepairOfThePreviousDataLetsTheGroupServe"),
     "unreadable_journal_block_is_fatal": UnitTest(
         "store_test", "UnreadableJournalTest.UnusedBlocksAreSkippedAndThenRewritten"),
     "standby_ignores_watch_gap": UnitTest(

@@ -150,6 +150,16 @@ TEST_F(DoubtTest, CorruptPreviousDataIsRepairedBeforeTheSubstituteReplacesIt) {
   expect_seed_once_member_1_returns(1);
 }
 
+// Its substitute cannot name the previous version instead.
+using UnfinalizedRepairTest = AtClusterVersion<2, DoubtTest>;
+
+TEST_F(UnfinalizedRepairTest, RepairOfThePreviousDataLetsTheGroupServe) {
+  lose_power(/*is_committed=*/false);
+  corrupt_write(2, 1);
+  ASSERT_NO_FATAL_FAILURE(elect_survivor());
+  expect_reads_refused(Reason::kIncomplete);
+}
+
 // Member 2 cannot read two writes to block 0. Members 1 and 3 have acknowledged the first.
 class OverlappingDoubtTest : public DoubtTest {
  protected:

@@ -10,7 +10,6 @@ namespace {
 // state.
 class IntactCopyDoubtsTest : public UnreadableCopiesTest {
  protected:
-  FormatVersion get_cluster_version() const override { return 4; }
   // If not, the doubt of member 2 does not name member 1.
   virtual bool do_both_doubts_name_member_1() const { return false; }
   void SetUp() override {
@@ -52,9 +51,11 @@ class IntactCopyDoubtsTest : public UnreadableCopiesTest {
   }
   void expect_write_atomic_and_equal_on_all_voters() {
     const uint64_t seed = has_data(2, 0, 2) ? 2 : 1;
-    for (NodeId id = 1; id <= 3; ++id) {
-      EXPECT_TRUE(has_data(id, 0, seed) && has_data(id, 1, seed)) << "member_id=" << id;
-    }
+    expect_from_version_4([&] {
+      for (NodeId id = 1; id <= 3; ++id) {
+        EXPECT_TRUE(has_data(id, 0, seed) && has_data(id, 1, seed)) << "member_id=" << id;
+      }
+    });
   }
   // Runs until member 1 has an intact version of block 0 at the index of the write, and syncs it.
   void repair_first_block_on_member_1() {
@@ -127,10 +128,10 @@ TEST_F(IntactCopyDoubtsTest, HolderDoesNotUseItsCopyAfterTheLossOfTheVoterThatUn
   ASSERT_TRUE(commit_operation(3, Membership{.generation = 2, .voters = {{1, 1}, {3, 3}, {4, 4}}}));
   get_member(1).lose_power();
   restart_members({1}, 40s);
-  EXPECT_EQ(get_reason(read_block(1, 0)), Reason::kCorrupt);
+  expect_from_version_4([&] { EXPECT_EQ(get_reason(read_block(1, 0)), Reason::kCorrupt); });
 }
 
-class NamedIntactCopyTest : public IntactCopyDoubtsTest {
+class NamedIntactCopyTest : public AtClusterVersion<4, IntactCopyDoubtsTest> {
  protected:
   bool do_both_doubts_name_member_1() const override { return true; }
 };

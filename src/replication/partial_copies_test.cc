@@ -58,9 +58,7 @@ TEST_F(PartialCopiesTest, IntactSuccessorOnALateHolderIsNotLostWithItsSuspendedE
   expect_intact_blocks({1}, 3);
 }
 
-using SavedPartialCopiesTest = AtClusterVersion<4, PartialCopiesTest>;
-
-TEST_F(SavedPartialCopiesTest, IntactBlocksOfASubstitutedEntrySurviveASecondPowerLoss) {
+TEST_F(PartialCopiesTest, IntactBlocksOfASubstitutedEntrySurviveASecondPowerLoss) {
   commit_blocks_and_lose_power();
   corrupt_block(1, 0);
   corrupt_block(2, 1);
@@ -71,9 +69,11 @@ TEST_F(SavedPartialCopiesTest, IntactBlocksOfASubstitutedEntrySurviveASecondPowe
   ASSERT_NE(elect_any_primary({2, 3}), 0);
   restart_members({1});
   ASSERT_FALSE(has_data(2, 0, 1));
-  expect_intact_blocks({0, 1, 2});
   expect_no_recovery_records();
+  expect_from_version_4([&] { expect_intact_blocks({0, 1, 2}); });
 }
+
+using SavedPartialCopiesTest = AtClusterVersion<4, PartialCopiesTest>;
 
 TEST_F(SavedPartialCopiesTest, CopiesAreReleasedOnceTheBlocksAreOverwritten) {
   commit_blocks_and_lose_power();

@@ -1,4 +1,5 @@
 #include "replication/unreadable_copies_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
@@ -182,6 +183,17 @@ TEST_F(SuspendedTailInstallTest, DoubtfulEntryIsSkippedAndItsSuccessorsSurviveAR
   restart_members({2}, 1s);
   EXPECT_TRUE(get_gaps(2).contains(substitute.position.index));
   EXPECT_EQ(std::ranges::count_if(get_stored().get_log_tail(), &LogEntry::is_readable), 2);
+}
+
+// If no running member can fill the gap, it also delays the reads of all other blocks.
+TEST_F(SuspendedTailInstallTest, IntactSuccessorOfADoubtfulEntryDoesNotBecomeAGap) {
+  std::get<Mutation>(entries[0].operation).doubt = Doubt{{3}};
+  for (int count = 0; count < 2; ++count) {
+    send_state({entries[0], entries[1]});
+    world.run_for(100ms);
+  }
+  ASSERT_EQ(get_stored().get_applied_state().head.position, entries[1].position);
+  run_expected_failure([&] { EXPECT_FALSE(get_gaps(2).contains(entries[1].position.index)); });
 }
 
 TEST_F(SuspendedTailInstallTest, InstallDuringTheSyncOfAReplacementSkipsNoEntry) {

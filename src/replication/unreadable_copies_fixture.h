@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replication/group_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk {
 
@@ -96,6 +97,14 @@ class UnreadableCopiesTest : public GroupFixture {
     });
     world.run_for(duration);
     return id == ids.end() ? 0 : *id;
+  }
+  // `check` is an expected failure below cluster version 4.
+  void expect_from_version_4(const auto& check) {
+    if (get_cluster_version() >= 4) {
+      check();
+    } else {
+      run_expected_failure(check);
+    }
   }
   void expect_no_recovery_records(const std::vector<NodeId>& ids = {1, 2, 3}) {
     for (const NodeId id : ids) {

@@ -184,12 +184,13 @@ class Simulation {
                                                     : std::set<GroupId>();
   }
 
-  // docs/guarantees.md lets some groups wait for the lost host. A gateway that has restarted cannot
-  // fence them, and so serves no volume of their consistency groups.
+  // Below cluster version 4, some groups wait for the lost host. A gateway that has restarted
+  // cannot fence them, and so serves no volume of their consistency groups.
   std::set<std::string> list_waiting_volumes() {
     const std::set<GroupId>& ids = tear_monitor_.get_groups_without_previous_data();
     std::set<std::string> waiting_names;
-    if (ids.empty() || scenario_.has_feature(Feature::kNoWaivers)) {
+    if (ids.empty() || scenario_.has_feature(Feature::kNoWaivers) ||
+        !scenario_.has_feature(Feature::kUpgrade)) {
       return waiting_names;
     }
     const std::map<uint64_t, std::string> names = list_volume_names();
