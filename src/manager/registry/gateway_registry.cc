@@ -149,7 +149,8 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
       record_applied_limits(*gateway);
     }
     absl::erase_if(gateway->forgotten_client_names, [&](const auto& entry) {
-      return entry.second.revision <= heartbeat.applied_revision();
+      *entry.second.is_applied = entry.second.revision <= heartbeat.applied_revision();
+      return *entry.second.is_applied;
     });
     if (gateway->is_removed) {
       context_.state.add_gateway(gateway->name);

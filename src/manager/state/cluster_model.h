@@ -158,6 +158,7 @@ struct ForgottenClients {
   VolumeId volume_id = 0;
   // The volume's exports on the gateway since the request, as {snapshot epoch, grant}.
   absl::btree_set<std::pair<uint64_t, uint64_t>> exports;
+  std::shared_ptr<bool> is_applied = std::make_shared<bool>(false);  // Shared with the requests.
 };
 
 struct GatewayState {

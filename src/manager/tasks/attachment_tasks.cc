@@ -130,7 +130,7 @@ class AttachTask final : public AdminTask {
         return granted;
       }
       if (forgets_clients_) {
-        forget_former_clients(state_, gateway_, *volume, export_.name);
+        confirmation_.forget_clients(state_, gateway_, *volume, export_.name);
       }
       revision_ = gateway_.get_pending_revision();
     }
@@ -140,7 +140,8 @@ class AttachTask final : public AdminTask {
     } else if (volume->record.gateway() == gateway_.name) {
       assigned_export_ = make_attachment_export(state_, volume->record, gateway_.name);
     }
-    return wait_for_gateway(*volume, is_expired);
+    const Outcome served = wait_for_gateway(*volume, is_expired);
+    return served && *served ? confirmation_.check_applied() : served;
   }
 
   void fill_reply(proto::AdminReply& reply) const override {
@@ -235,6 +236,7 @@ class AttachTask final : public AdminTask {
   Export export_;
   GatewayState& gateway_;
   bool forgets_clients_;
+  ClientConfirmation confirmation_;
   NamedExport assigned_export_;
   std::shared_ptr<const PendingChange> pending_change_;
   uint64_t revision_ = 0;

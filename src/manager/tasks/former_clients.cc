@@ -1,5 +1,7 @@
 #include "manager/tasks/former_clients.h"
 
+#include <algorithm>
+
 #include "control/export_clients.h"
 #include "manager/registry/cluster_version.h"
 #include "manager/state/attachment_state.h"
@@ -78,16 +80,32 @@ Result<> check_migration_clients(ClusterState& state, VolumeState& volume,
   return {};
 }
 
-void forget_former_clients(ClusterState& state, GatewayState& gateway, VolumeState& volume,
-                           const std::string& name) {
+void ClientConfirmation::forget_clients(ClusterState& state, GatewayState& gateway,
+                                        VolumeState& volume, const std::string& name) {
   state.publish_volume(volume);
   if (state.get_cluster_version() >= kExportTokenVersion) {
     clear_export_marks(gateway.export_marks, name);
     commit_export_marks(state, gateway);
   }
-  update_forgotten_exports(
-      state, gateway,
-      gateway.forgotten_client_names[name] = {gateway.get_pending_revision(), volume.record.id()});
+  ForgottenClients& forgotten = gateway.forgotten_client_names[name];
+  forgotten = {gateway.get_pending_revision(), volume.record.id(), {}, forgotten.is_applied};
+  update_forgotten_exports(state, gateway, forgotten);
+  if (state.get_cluster_version() < kExportTokenVersion ||
+      !std::ranges::all_of(gateway.clients.clients(), &proto::ExportClient::is_advisory)) {
+    applied_flags_[name] = forgotten.is_applied;
+  }
+}
+
+Result<> ClientConfirmation::check_applied() const {
+  for (const auto& [name, is_applied] : applied_flags_) {
+    if (!*is_applied) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the gateway exports '{}', but has restarted or its export has changed "
+                        "before it confirmed --forget-clients; repeat the command",
+                        name);
+    }
+  }
+  return {};
 }
 
 }  // namespace steadydisk

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <map>
+#include <memory>
+#include <string>
+
 #include "manager/tasks/admin_task.h"
 
 // The clients of a gateway's ended attachments. The gateway itself refuses them when they
@@ -14,10 +18,21 @@ Result<> check_former_clients(const ClusterState& state, const GatewayState& gat
 // passes until that gateway is up, and for a migration that has already started.
 Result<> check_migration_clients(ClusterState& state, VolumeState& volume,
                                  const proto::MigrateVolumes& request);
-// Has the gateway forget those of `name`, which is the name of `volume` or of one of its snapshots,
-// with its pending revision. The gateway must export one of them.
-void forget_former_clients(ClusterState& state, GatewayState& gateway, VolumeState& volume,
-                           const std::string& name);
+
+// The effect of one request's --forget-clients.
+class ClientConfirmation {
+ public:
+  // Has the gateway forget the clients of `name`, which is the name of `volume` or of one of its
+  // snapshots, with its pending revision. The gateway must export one of them.
+  void forget_clients(ClusterState& state, GatewayState& gateway, VolumeState& volume,
+                      const std::string& name);
+  // Call once the gateway has applied that revision. Unlike a change of the export marks, one of
+  // the client ledger is withdrawn if it could cover a newer client.
+  Result<> check_applied() const;
+
+ private:
+  std::map<std::string, std::shared_ptr<const bool>> applied_flags_;  // By name.
+};
 
 Result<AdminTasks> plan_client_forgetting(const AdminContext& context,
                                           const proto::ForgetClients& request);

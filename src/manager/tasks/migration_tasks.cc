@@ -262,7 +262,8 @@ class StartMigrationTask final : public MigrationTask {
     if (!is_migrating(volume) && !has_migration_outcome(volume.record, Migration::HANDED_OVER)) {
       return make_outcome_error(volume.record);
     }
-    return wait_for_standby(volume, is_expired);
+    const Outcome served = wait_for_standby(volume, is_expired);
+    return served && *served ? confirmation_.check_applied() : served;
   }
 
   Outcome start_migration(VolumeState& volume, bool is_expired) {
@@ -299,7 +300,7 @@ class StartMigrationTask final : public MigrationTask {
     }
     if (request_.forget_clients()) {
       for (VolumeState* peer : peers) {
-        forget_former_clients(state_, standby_, *peer, peer->record.name());
+        confirmation_.forget_clients(state_, standby_, *peer, peer->record.name());
       }
     }
     return Result<>{};
@@ -367,6 +368,7 @@ class StartMigrationTask final : public MigrationTask {
   Request request_;                                      // Without the names.
   std::set<VolumeId> requested_volume_ids_;
   uint64_t standby_revision_ = 0;
+  ClientConfirmation confirmation_;
 };
 
 class FinishMigrationTask final : public MigrationTask {

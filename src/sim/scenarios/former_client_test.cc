@@ -399,6 +399,22 @@ TEST_F(FormerClientTest, WriterOfAnotherHostIsNotTakenForAReconnection) {
   EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
 }
 
+TEST_F(FormerClientTest, ConfirmationFailsIfARestartWithdrawsIt) {
+  kill_gateway_with_client(kOldProcessId);
+  ASSERT_TRUE(execute_request(kFenceRequest));
+  start_gateway();
+  expect_only_old_process_refused();
+  world.get_network().set_link_blocked("manager0", "gateway0", true);
+  world.schedule_event(300ms, [this] {
+    get_gateway(0).crash(CrashKind::kKill);
+    world.get_network().set_link_blocked("manager0", "gateway0", false);
+    get_gateway(0).start();
+  });
+  EXPECT_THAT(get_failure(kForgetRequest), HasSubstr("repeat the command"));
+  EXPECT_EQ(get_failure(kForgetRequest), "");
+  EXPECT_TRUE(can_connect(kOldProcessId));
+}
+
 TEST_F(FormerClientTest, DelayedConfirmationCoversNoClientOfALaterFence) {
   volume = connect_client(kOldProcessId);
   world.get_network().set_link_blocked("gateway0", "manager0", true);
