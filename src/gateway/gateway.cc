@@ -170,11 +170,8 @@ class ManagedGateway final : public Gateway {
     if (client_file_.is_save_due(client_recovery_.get_sequence())) {
       client_file_.save_state(make_client_state());
     }
-    // A manager of an earlier release stores no copy, and a full file system must not stop clients.
-    exports_->get_clients().set_saved_sequences(client_file_.get_saved_sequences(
-        state_file_client_sequence_, is_registered_ && !does_manager_store_clients_ && has_manager()
-                                         ? client_recovery_.get_sequence()
-                                         : catalog_client_sequence_));
+    exports_->get_clients().set_saved_sequences(
+        client_file_.get_saved_sequences(state_file_client_sequence_, catalog_client_sequence_));
   }
 
   void send_registration() {
@@ -277,8 +274,6 @@ class ManagedGateway final : public Gateway {
                                       cluster_id, cluster_id_)});
       return;
     }
-    does_manager_store_clients_ = registered.has_clients();
-    exports_->get_clients().set_presumed_clients_ignored(!does_manager_store_clients_);
     client_recovery_.load_manager_copy(registered, exports_->get_clients());
     is_registered_ = true;
     schedule_advance();
@@ -594,7 +589,6 @@ class ManagedGateway final : public Gateway {
 
   std::optional<ManagerLink> manager_link_;
   bool is_registered_ = false;
-  bool does_manager_store_clients_ = false;
   proto::GatewayHeartbeat faults_;
   // Of the current connection.
   uint64_t received_revision_ = 0;

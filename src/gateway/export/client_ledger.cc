@@ -92,8 +92,7 @@ Result<> ClientLedger::check_client(const proto::ExportClient& client) {
     compact_records();
   }
   for (const auto& [volume_id, record] : records_) {
-    if (record->client.is_advisory() ||
-        (record->client.is_presumed() && ignores_presumed_clients_)) {
+    if (record->client.is_advisory()) {
       continue;
     }
     // A process that has lost no connection does not reconnect. Over TCP, a close can be lost.

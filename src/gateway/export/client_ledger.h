@@ -95,8 +95,6 @@ class ClientLedger {
   // True if a client that still counts as one of the volume's was last served below `grant`.
   bool has_client_before(uint64_t volume_id, uint64_t grant) const;
 
-  // A manager of an earlier release cannot have them forgotten, so they would refuse every client.
-  void set_presumed_clients_ignored(bool is_ignored) { ignores_presumed_clients_ = is_ignored; }
   // Forgets the clients of the ended exports with `name`, and of a volume's snapshots.
   void forget_ended_clients(const std::string& name);
   void forget_exited_processes();
@@ -113,7 +111,6 @@ class ClientLedger {
   void set_export_ended(Record& record, bool has_ended);
 
   Callback<> on_change_;
-  bool ignores_presumed_clients_ = false;
   std::multimap<uint64_t, RecordPointer> records_;  // By volume_id.
   SavedSequences saved_sequences_;
   std::vector<Callback<>> save_waiters_;
