@@ -2,6 +2,7 @@
 
 #include "gateway/export/gateway_state.pb.h"
 #include "sim/scenarios/cluster_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -397,6 +398,19 @@ TEST_F(FormerClientTest, WriterOfAnotherHostIsNotTakenForAReconnection) {
   volume.reset();
   ASSERT_TRUE(execute_request(kDetachRequest));
   EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
+}
+
+TEST_F(FormerClientTest, ClientIsRefusedAfterAnotherWriterOfItsProcess) {
+  kill_gateway_with_client(kOldProcessId);
+  start_gateway();
+  volume = connect_client(kOldProcessId);
+  ASSERT_TRUE(volume && write_chunk(0, 2));
+  volume->record_client_end(Volume::ClientEnd::kClean);
+  volume.reset();
+  ASSERT_TRUE(execute_request(kDetachRequest));
+  ASSERT_TRUE(execute_request(kAttachRequest));
+  const bool is_admitted = can_connect(kOldProcessId);
+  run_expected_failure([&] { EXPECT_FALSE(is_admitted); });
 }
 
 TEST_F(FormerClientTest, ConfirmationFailsIfARestartWithdrawsIt) {

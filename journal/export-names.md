@@ -1,0 +1,66 @@
+# Export names
+
+## Problem
+
+An NBD client reconnects by socket and name, and resends its writes. The client ledger recognized former clients by process or address,
+and failed behind a proxy, beside a later writer of the same address, after the loss of its files, and when a container got a new boot id.
+Each failure let an old write replace newer data. It also made new clients wait for a file or a manager.
+`bug-unrecorded-clients.md` says that no fix exists within NBD. That holds only while every attachment has the same name.
+
+## Tokens
+
+| Option | Result |
+| --- | --- |
+| A random token in the volume's record | Not built. It needs a conversion at the rise, a second field for a migration's destination, a rule in the catalog merge, and a manager to issue the token after a late abort. |
+| A hash of cluster id, volume id and handover grant | Chosen. It stores nothing, and the gateway computes it from what its fence round finds. A snapshot uses its epoch. |
+
+A token is no secret: `NBD_OPT_LIST` shows it, and the socket's mode or the certificate controls access.
+
+A token repeats only if its inputs do, or with a probability of 2^-64 for each pair. A new cluster has a new id. Each leader skips
+a random range of volume ids. Within a volume, fences already require that no grant is given to two writers, also after a restore: the first change of writer
+under each leader exceeds every grant that a lost catalog can have issued, and snapshot epochs have such a margin too. So a token is exactly as unique as the fence that it names.
+
+The gateway admits a client before its fence round, so that it can restart without a quorum. The client's requests wait. If the round finds a higher
+handover grant, the session ends before it has served one, and the gateway reports the grant. The manager then returns the new token.
+
+## Marks
+
+A plain name is refused if a mark of the gateway has that name with another token. Two rules make that safe:
+
+1. The end of an export is never durable before its mark. The mark is added where `ClusterState` publishes a volume or changes a snapshot, so no task can omit it.
+   `put_prerequisite_record` adds it to the open transaction, or to an earlier one, without breaking a consistency group's reservation. An early mark is harmless, since it has the present token.
+2. Only positive knowledge clears a mark: one process has seen the export begin in an incremental update, has seen it end, and has seen `DISC` on each plain connection.
+   So the gateway stores nothing about clients, and a lost report only costs a flag.
+
+| Option | Result |
+| --- | --- |
+| Mark before the export | Not built. Each snapshot would be in its gateway's record for life: an estimated 45 KB for 30 volumes of 30 snapshots, rewritten for each new snapshot. |
+| Mark at the end | Chosen. The record is empty in a healthy cluster. An end costs two writes of it. |
+| The manager asks about each mark | Not built. The gateway would have to keep its unclean ends until a durable acknowledgement. |
+
+The first draft had only one bound, the fallback to all names of a gateway. A review showed that ordinary use reaches it: each snapshot that exists at a
+gateway's restart leaves a mark when retention deletes it. Older snapshot marks are now reduced to 4 bytes a name, and overflow into their own volume's snapshots first.
+With 30 retained snapshots, a volume that never moves loses its plain snapshot names after about 35 restarts, until `--forget-clients`.
+
+## Catalog restores
+
+A restored catalog lacks later marks. Refusing all names on every gateway is safe but disruptive, so the merge takes the marks of a gateway that has kept running.
+A state file can be outdated, so any other gateway falls back. A gateway also registers with the sequence of its marks, which reveals a restore that nothing else does.
+That closed an expected failure (`UnmarkedRestoreTest`) by accident.
+
+One case remains: a restore without `catalog restore` that no node or gateway notices, because the gateway has lost its marks too, or had joined after the backup and exports nothing.
+A plain name can then be admitted. A token cannot.
+
+## The rise
+
+Converting the ledger's ended records into marks would refuse a running guest whose volume has a former client. Dropping them would admit that client.
+So records from below version 4 stay in force, and admit their own client despite a mark. Later records are advisory. They still make an unforced detach wait for a guest that is
+about to reconnect, and identify a renamed or paused gateway on one machine. Deleting the ledger needs a replacement for those uses.
+
+An export that ended below version 4 has no mark, so the ledger's gaps stay open for its clients. Keeping processes across a new boot id would close the container's case,
+but would need `--forget-clients` after every real reboot, where no token is available yet.
+
+## Wrong guesses
+
+- An import's assignment has no handover grant, so the first rule would have ended its session after the fence round.
+- The simulator's clients parse the listed names, and crashed on the first token.
