@@ -12,6 +12,8 @@
 #define ABORT_AWAITS_RENEWAL 5
 #define FINISH_AWAITS_FENCE 6
 #define STANDBY_READ_COMMITS_BARRIER 7
+#define DISPLACEMENT_MAKES_ABORT_LATE 8
+#define DETACH_MAKES_OUTCOME_UNKNOWN 9
 
 #define MAX_WRITE_COUNT 2
 #define ALL_GROUPS 3
@@ -23,17 +25,18 @@
 #define STANDBY_EPOCH 25
 #define RENEWAL_EPOCH (IS_REMOVED(RENEWAL_EXCEEDS_STANDBY_GRANT) -> 22 : 32)
 #define NEW_SESSION_EPOCH (RENEWAL_EPOCH + 1)
+#define DETACH_EPOCH 50
 
 byte fence_epoch[2] = SOURCE_EPOCH;
 byte write_count[2];
 /* Of a member that serves the standby's reads, and may lag. */
 byte applied_count[2];
 
-mtype = { MIGRATING, ABORTING, ABORTED, FINISHING, FINISHED };
+mtype = { MIGRATING, ABORTING, ABORTED, FINISHING, FINISHED, DETACHING, DETACHED };
 mtype phase = MIGRATING;
 
 /* The groups that have committed each fence. A superseded fence counts for the manager. */
-byte standby_mask, renewal_mask, new_session_mask, finish_mask;
+byte standby_mask, renewal_mask, new_session_mask, finish_mask, detach_mask;
 bool has_source_ended; /* A group has refused its renewal, so its clients have got an error. */
 bool has_standby_written;
 
@@ -102,6 +105,16 @@ inline fence_for_finish(group) {
   d_step { phase == FINISHING -> raise_fence(group, FINISH_EPOCH, finish_mask) }
 }
 
+inline fence_for_detach(group) {
+  d_step { phase == DETACHING -> raise_fence(group, DETACH_EPOCH, detach_mask) }
+}
+
+/* Only the outcome ABORTED permits the caller to resume the guest on the source. */
+inline record_outcome(is_aborted) {
+  writers_do_not_interleave = !((is_aborted) && has_standby_written);
+  assert(writers_do_not_interleave)
+}
+
 inline apply_write(group) {
   d_step { applied_count[group] < write_count[group] -> applied_count[group]++ }
 }
@@ -144,7 +157,15 @@ end:
   :: d_step {
        phase == ABORTING &&
        RULE(ABORT_AWAITS_RENEWAL, renewal_mask == ALL_GROUPS || new_session_mask == ALL_GROUPS) ->
-       phase = ABORTED
+       phase = ABORTED;
+       record_outcome(RULE(DISPLACEMENT_MAKES_ABORT_LATE, !has_source_ended))
+     }
+  :: d_step { phase == ABORTING -> phase = DETACHING }
+  FOR_EACH_GROUP(fence_for_detach)
+  :: d_step {
+       phase == DETACHING && detach_mask == ALL_GROUPS ->
+       phase = DETACHED;
+       record_outcome(IS_REMOVED(DETACH_MAKES_OUTCOME_UNKNOWN))
      }
   :: d_step { phase == MIGRATING -> phase = FINISHING }
   FOR_EACH_GROUP(fence_for_finish)
