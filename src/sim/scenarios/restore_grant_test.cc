@@ -92,13 +92,16 @@ class RestoreGrantTest : public RestoreEvidenceFixture {
     EXPECT_FALSE(record.is_fence_pending() || record.is_renewal_pending());
   }
   // The attachment stems from release 0.2.0.
-  bool migrate_from_paused_source() {
+  void restart_manager_after_older_release() {
     cluster.get_managers().front()->crash(CrashKind::kKill);
     world.run_for(1s);
     clear_order_epoch();
     cluster.get_managers().front()->start();
     wait_for_merge();
     world.run_for(5s);
+  }
+  bool migrate_from_paused_source() {
+    restart_manager_after_older_release();
     get_gateway(0).get_process().set_paused(true);
     const bool has_started = start_migration("gateway1");
     get_gateway(0).get_process().set_paused(false);
@@ -118,6 +121,14 @@ TEST_F(RestoreGrantTest, FirstMigrationAfterAnUpgradeLeavesASourceThatHasJustPau
 
 TEST_F(UnfinalizedRestoreGrantTest, FirstMigrationAfterAnUpgradeLeavesASourceThatHasJustPaused) {
   EXPECT_TRUE(migrate_from_paused_source());
+}
+
+TEST_F(UnfinalizedRestoreGrantTest, FirstMigrationAfterAnUpgradeLeavesASourceThatCannotRenew) {
+  restart_manager_after_older_release();
+  partition_from_nodes("gateway0");
+  const bool has_started = start_migration("gateway1");
+  world.get_network().heal_partitions();
+  run_expected_failure([&] { EXPECT_TRUE(has_started); });
 }
 
 TEST_F(RestoreGrantTest, FenceCoversALostAttach) {
