@@ -45,7 +45,7 @@ Its log normally ends among those. It then keeps its tail as a third copy, and a
 first, if over 16 terms pass between two rounds of probes, and if a restart replays over 16 dropped terms. Only in those cases
 can a diverged member still rejoin, and a divergence itself takes two faults. The same holds for a tail entry whose two
 applied copies both rot later.
-No fix has been tried for these. `TermHistoryTest.MemberThatDivergesAfterAnEarlierOutageDoesNotRejoin` is an expected failure.
+Release 0.3.0 [closes](bug-unknown-term.md) the cases of a diverged member.
 
 ## Rejected
 

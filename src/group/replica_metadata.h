@@ -71,9 +71,12 @@ struct ReplicaMetadata {
   bool is_spare = false;
   // The voter's entries through it may have been acknowledged with the spare's as the second copy.
   LogPosition hedged_position;
+  // The member may have applied an entry that its group dropped, so its gaps must never close.
+  bool has_unverified_history = false;
 
   STEADYDISK_FIELDS(promised_term, gaps, fill, restart, base_cursor, label, unrepaired_blocks)
   STEADYDISK_FIELDS_SINCE(2, is_spare, hedged_position)
+  STEADYDISK_FIELDS_SINCE(4, has_unverified_history)
 };
 
 }  // namespace steadydisk

@@ -41,6 +41,8 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   report.set_is_complete(status.is_complete);
   report.set_is_verified(status.can_vote);
   report.set_needs_rollback_record(status.needs_rollback_record);
+  report.set_has_unverified_history(
+      replica.get_stored_replica().get_metadata().has_unverified_history);
   report.set_is_primary(status.is_primary);
   report.set_term(status.term);
   report.set_membership_version(status.membership_version);

@@ -597,7 +597,7 @@ void Replica::update_gap_filler() {
     }
     // A cancelled replacement would compete with the catch-up of the member that has returned.
     const bool is_suspended =
-        fill_delay_timer_.is_pending() ||
+        fill_delay_timer_.is_pending() || context_.get_metadata().has_unverified_history ||
         !contains_member(context_.log.get_head().membership.voters, context_.self.id);
     gap_filler_->set_suspended(is_suspended);
     if (!is_suspended) {

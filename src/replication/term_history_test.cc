@@ -43,6 +43,12 @@ class TermHistoryTest : public GroupFixture {
     alternate_primary_with(4);
   }
 
+  void raise_cluster_version() {
+    for (const NodeId id : {1, 2, 3, 4}) {
+      get_member(id).get_context().runtime.versions.raise_cluster_version(kNewestVersion);
+    }
+  }
+
   // Member 2 alone applies an entry, as if the other holder had lost it.
   LogPosition diverge_member_2() {
     isolated_ids = {2};
@@ -223,13 +229,45 @@ TEST_F(TermHistoryTest, DivergedMemberNeitherRejoinsNorSuppliesAFill) {
 }
 
 TEST_F(TermHistoryTest, MemberThatDivergesAfterAnEarlierOutageDoesNotRejoin) {
+  raise_cluster_version();
   begin_earlier_outage();
   diverge_member_2();
   alternate_primary_with(4);
   deliver_all_messages();
   world.run_for(20s);
-  const bool has_dropped_write = has_data(2, 0, 2);
-  run_expected_failure([&] { EXPECT_FALSE(has_dropped_write); });
+  EXPECT_FALSE(has_data(2, 0, 2));
+  get_member(2).lose_power();
+  get_member(2).restart();
+  world.run_for(20s);
+  EXPECT_FALSE(has_data(2, 0, 2));
+}
+
+TEST_F(TermHistoryTest, MemberWithAnUnknownTermCompletesTheLastQuorum) {
+  raise_cluster_version();
+  begin_earlier_outage();
+  diverge_member_2();
+  alternate_primary_with(4);
+  get_member(1).lose_power();
+  deliver_all_messages();
+  ASSERT_TRUE(elect_primary(4));
+  ASSERT_TRUE(write_block(4, 1, 3));
+  EXPECT_TRUE(has_data(2, 1, 3));
+  EXPECT_FALSE(has_data(2, 0, 2));
+}
+
+TEST_F(TermHistoryTest, MemberWithAnUnknownTermSuppliesNoFill) {
+  begin_earlier_outage();
+  const LogPosition position = diverge_member_2();
+  alternate_primary_with(4);
+  isolated_ids.clear();
+  is_dropped = [](NodeId source, NodeId destination, const Message& message) {
+    return destination == 2 ? source != 3 : std::holds_alternative<FillQuery>(message);
+  };
+  get_member(3).restart();
+  ASSERT_TRUE(commit_operation(
+      1, Membership{.generation = 3, .voters = {{1, 1}, {3, 3}, {4, 4}}, .retired = {{2, 2}}}));
+  world.run_for(20s);
+  EXPECT_TRUE(get_gaps(3).contains(position.index));
 }
 
 TEST_F(TermHistoryTest, HistoryShrinksOnceAllMembersAreCompleteAndAfterARestart) {

@@ -212,6 +212,7 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
       // The first usually has a whole copy. Any other resumes its fill only if it has more data
       // than the voter, since incomplete members can be each other's predecessors.
       if (!is_slow(*predecessor) && can_reinstate(entry, index, *predecessor) &&
+          !entry.find_report(*predecessor)->has_unverified_history &&
           ((predecessor == predecessors.front() && entry.find_report(*predecessor)->is_complete) ||
            voter.report == nullptr ||
            entry.find_report(*predecessor)->used_bytes > voter.report->used_bytes)) {
@@ -277,6 +278,7 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_rack_return(
     for (const proto::MemberRecord* predecessor : list_predecessors(entry.record, index)) {
       if (restores_rack(state_, entry, index, *predecessor) &&
           can_reinstate(entry, index, *predecessor) &&
+          !entry.find_report(*predecessor)->has_unverified_history &&
           !state_.get_node(predecessor->node_id()).is_slow) {
         count_rare_path<"manager.rack_copy_reinstated">();
         proto::MemberRecord target = *predecessor;
@@ -355,7 +357,10 @@ PlacementRequest MembershipPlanner::make_placement_request(const proto::GroupRec
       request.peer_node_ids.push_back(group.voters(index).node_id());
     }
   }
-  if (health.voters[voter_index].condition != MemberCondition::kLost) {
+  // A member that is lost or can never fill is no fault of its node.
+  if (const MemberHealth& voter = health.voters[voter_index];
+      voter.condition != MemberCondition::kLost &&
+      (voter.report == nullptr || !voter.report->has_unverified_history)) {
     request.excluded_node_ids.push_back(group.voters(voter_index).node_id());
   }
   for (const proto::MemberRecord& retired : group.retired()) {

@@ -110,6 +110,7 @@ bool store_report(GroupEntry& group, Member member, const proto::ReplicaReport& 
                       .is_primary = report.is_primary(),
                       .needs_origin = report.needs_origin(),
                       .is_committed_voter = report.is_committed_voter(),
+                      .has_unverified_history = report.has_unverified_history(),
                       .term = report.term(),
                       .membership_version = report.membership_version(),
                       .used_bytes = report.used_bytes(),

@@ -215,6 +215,7 @@ struct MemberReport {
   bool is_primary = false;
   bool needs_origin = false;
   bool is_committed_voter = false;
+  bool has_unverified_history = false;
   Term term = 0;
   uint64_t membership_version = 0;
   uint64_t used_bytes = 0;

@@ -55,6 +55,22 @@ bool prepare_tail_for_install(MemberContext& context, const GroupState& state) {
   });
 }
 
+// Call before the member installs `state`. Its applied entries are the group's only if the history
+// of `state` has the term of its commit position.
+void disown_unverified_versions(MemberContext& context, const GroupState& state) {
+  ReplicaLog& log = context.log;
+  const std::vector<LogPosition> terms = state.list_known_terms();
+  log.learn_history(terms, state.head.position.index);
+  if (log.get_applied_index() <= kBaseIndex || find_term(terms, log.get_commit_index()) ||
+      context.node.runtime.versions.get_cluster_version() <= kPreviousVersion) {
+    return;
+  }
+  context.update_metadata([&](ReplicaMetadata& metadata) {
+    metadata.has_unverified_history = true;
+    metadata.gaps.insert({kBaseIndex + 1, log.get_applied_index() + 1});
+  });
+}
+
 }  // namespace
 
 void Backup::handle_append(ChannelId channel, AppendRequest&& request) {
@@ -153,6 +169,7 @@ void Backup::handle_install(ChannelId channel, InstallRequest&& request) {
                                  }) &&
              prepare_tail_for_install(context_, request.state)) {
     count_rare_path<"replication.state_installed">();
+    disown_unverified_versions(context_, request.state);
     log.install_state(std::move(request.state));
   } else {
     send_reply(Status::kRefused, 0);

@@ -72,8 +72,12 @@ void GapFiller::handle_probe_reply(const FillReply& reply) {
   const IntervalSet& gaps = context_.get_metadata().gaps;
   IntervalSet indexes = gaps.get_intersection({{1, reply.commit_position.index + 1}});
   indexes.erase_all(reply.gaps);
-  if (context_.log.contradicts_commit(reply.commit_position)) {
-    indexes = {};  // The member has diverged, and awaits its replacement.
+  const LogIndex commit_index = reply.commit_position.index;
+  const bool is_term_unknown =
+      commit_index <= context_.log.get_applied_index() &&
+      !find_term(context_.log.get_applied_state().list_known_terms(), commit_index);
+  if (is_term_unknown || context_.log.contradicts_commit(reply.commit_position)) {
+    indexes = {};  // The member may have diverged, and awaits its replacement.
   }
   const bool is_complete = reply.gaps.empty() && indexes == gaps;
   answers_.push_back({reply.header.sender, std::move(indexes), is_complete});

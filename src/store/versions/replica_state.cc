@@ -13,7 +13,7 @@ namespace steadydisk {
 namespace {
 
 // Upper bounds on the fixed parts of encoded records.
-constexpr size_t kReplicaImageBytes = 312;
+constexpr size_t kReplicaImageBytes = 313;
 constexpr size_t kPartialCopyImageBytes = 96;
 constexpr size_t kEntryImageBytes = 84;
 
