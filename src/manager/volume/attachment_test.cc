@@ -71,6 +71,8 @@ std::vector<Transitions> list_transitions() {
       {kStart, {kRefused, kRefused, kMigrating, kRefused, kRefused, kRefused}},
       {kAbort, {kRefused, kRefused, kRenewing, kRenewing, kRenewing, kRefused}},
       {kFinish, {kRefused, kRefused, kRefused, kRefused, kHandingOver, kRefused}},
+      // Each record either lacks this grant, or has a pending fence.
+      {event::RecordHandover{2}, {kRefused, kRefused, kRefused, kRefused, kRefused, kRefused}},
   };
 }
 
@@ -95,6 +97,17 @@ TEST(AttachmentStepTest, FollowsTheTransitionTable) {
     }
   }
   EXPECT_EQ(event_indexes.size(), std::variant_size_v<AttachmentEvent>);
+}
+
+TEST(AttachmentStepTest, RecordsTheHandoverOfALateAbortOnce) {
+  const proto::VolumeRecord record =
+      apply_events({kAttach, kRequest, kStart, kAbort, kDisplacedCommit});
+  const event::RecordHandover handover{record.last_standby_grant()};
+  const Result<VolumeEdit> edit = step_attachment(record, handover);
+  ASSERT_TRUE(edit);
+  EXPECT_EQ(edit->record.handover_grant(), handover.handover_grant);
+  EXPECT_TRUE(has_migration_outcome(edit->record, Migration::ABORTED_LATE));
+  EXPECT_FALSE(step_attachment(edit->record, handover));
 }
 
 struct OutcomeCase {
