@@ -30,10 +30,14 @@ def test_volume_lifecycle_with_typed_errors_and_pages(secure):
     cluster, client = secure.cluster, secure.add_tenant("red")
     volume = client.call_method("CreateVolume", name="red/a", size_bytes=MIB)
     assert (volume.name, volume.size_bytes, volume.state) == ("red/a", MIB, "detached")
-    client.change_volume("AttachVolume", name="red/a", gateway="gateway-0")
-    cluster.write_export("red/a", b"1" * MIB)
-    assert client.call_method("CreateSnapshot", volume="red/a", name="s").is_ready
+    export = client.change_volume("AttachVolume", name="red/a", gateway="gateway-0").nbd_export
+    assert export.startswith("red/a:")
+    assert client.call_method("GetVolume", name="red/a").nbd_export == export
+    cluster.write_export(export, b"1" * MIB)
+    snapshot = client.call_method("CreateSnapshot", volume="red/a", name="s")
+    assert snapshot.is_ready
     cluster.write_export("red/a", b"2" * MIB)
+    cluster.assert_contents(snapshot.nbd_export, b"1" * MIB)
     client.call_method("CreateVolume", name="red/a-clone", source_volume="red/a",
                        source_snapshot="s")
     client.change_volume("AttachVolume", name="red/a-clone", gateway="gateway-0")
