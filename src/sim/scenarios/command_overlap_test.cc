@@ -4,8 +4,10 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "sim/scenarios/restore_evidence_fixture.h"
@@ -32,7 +34,16 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
     bool is_successful = false;
     std::string reported_gateway_name;
   };
+  // Reconnects to one export name for each write, until `has_ended` is set.
+  struct Guest {
+    std::string volume_name;
+    GatewayHost* gateway = nullptr;
+    std::string export_name;
+    std::string host;
+    bool has_ended = false;
+  };
   struct Write {
+    const Guest* guest = nullptr;
     std::string volume_name;
     std::string gateway_name;
     uint64_t offset = 0;
@@ -70,11 +81,34 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
     if (random_.draw_chance(0.15)) {
       inject_fault(gateway);
     } else if (random_.draw_chance(0.35)) {
-      start_block_write(volume_name, gateway);
+      start_block_write(draw_guest(volume_name, gateway));
     } else {
       start_command(draw_command(volume_name, gateway.get_name()));
     }
     world.run_for(random_.draw_duration(0ms, random_.draw_chance(0.5) ? 10ms : 1500ms));
+  }
+
+  // No step ends an attachment of gateway0. A restore would, if that gateway were unreachable.
+  void run_harmless_step() {
+    if (random_.draw_chance(0.25)) {
+      random_.draw_chance(0.3) ? restart_host(get_gateway(0)) : inject_fault(get_gateway(1));
+    } else if (Command command =
+                   draw_command(kVolumeNames[random_.draw_below(kVolumeNames.size())], "gateway1");
+               command.kind != Kind::kDetach && command.kind != Kind::kFinish) {
+      start_command(std::move(command));
+    }
+    world.run_for(random_.draw_duration(0ms, random_.draw_chance(0.5) ? 10ms : 1500ms));
+  }
+
+  void reconnect_and_write(const std::string& export_name) {
+    Result<std::unique_ptr<Volume>> handle = get_gateway(0).get_gateway()->open_volume(export_name);
+    ASSERT_TRUE(handle) << handle.error().message;
+    volume = std::move(*handle);
+    const Result<> registered = volume->register_client({.host = "guest"});
+    ASSERT_TRUE(registered) << registered.error().message;
+    ASSERT_TRUE(world.run_until([&] { return volume->poll_client_saved([] {}); }, 1s));
+    EXPECT_TRUE(write_block(0)) << export_name;
+    volume.reset();
   }
 
   void check_commands() {
@@ -87,6 +121,19 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
       } else if (command.is_successful &&
                  (command.kind == Kind::kFinish || command.kind == Kind::kAbort)) {
         check_migration_end(command);
+      }
+    }
+  }
+
+  void check_guests() {
+    std::map<const Guest*, Duration> last_acknowledgement_times;
+    for (const Write& write : writes_) {
+      if (write.acknowledgement_time != kNever) {
+        const auto [previous, is_first] =
+            last_acknowledgement_times.emplace(write.guest, write.acknowledgement_time);
+        EXPECT_TRUE(is_first || may_guest_continue(*write.guest, previous->second, write))
+            << write.guest->host << " write_start_ms=" << write.start_time / 1ms;
+        previous->second = write.acknowledgement_time;
       }
     }
   }
@@ -145,6 +192,10 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
       record_event(fmt::format("end {}: {}", command.text, reply ? "ok" : reply.error().message));
       command.end_time = world.get_elapsed_time();
       command.is_successful = reply.has_value();
+      for (int index = 0; reply && index < reply->exports_size(); ++index) {
+        export_names_[{reply->exports(index).name(), command.gateway_name}] =
+            reply->exports(index).nbd_export();
+      }
       for (int index = 0; reply && index < reply->volumes_size(); ++index) {
         if (reply->volumes(index).name() == command.volume_name) {
           command.reported_gateway_name = reply->volumes(index).gateway();
@@ -153,15 +204,39 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
     });
   }
 
-  void start_block_write(const std::string& volume_name, GatewayHost& gateway) {
-    auto handle = gateway.get_gateway()->open_volume(volume_name);
-    if (!handle) {
+  Guest& draw_guest(const std::string& volume_name, GatewayHost& gateway) {
+    if (!guests_.empty() && random_.draw_chance(0.6)) {
+      Guest& guest = guests_.rbegin()[static_cast<ptrdiff_t>(
+          random_.draw_below(std::min<size_t>(guests_.size(), 8)))];
+      if (!guest.has_ended) {
+        return guest;
+      }
+    }
+    const std::string& token_name = export_names_[{volume_name, gateway.get_name()}];
+    return guests_.emplace_back(
+        Guest{volume_name, &gateway,
+              token_name.empty() || random_.draw_chance(0.5) ? volume_name : token_name,
+              fmt::format("guest{}", guests_.size())});
+  }
+
+  void start_block_write(Guest& guest) {
+    auto handle = guest.gateway->get_gateway()->open_volume(guest.export_name);
+    if (!handle || !(*handle)->register_client({.host = guest.host})) {
       return;
     }
-    Write& write = writes_.emplace_back(
-        Write{volume_name, gateway.get_name(), (writes_.size() + 1) * kBlockSize,
-              world.get_elapsed_time(), kNever, std::move(*handle)});
-    const std::string text = fmt::format("write {} on {}", volume_name, gateway.get_name());
+    // The NBD server answers the handshake only then.
+    if (!world.run_until([&] { return (*handle)->poll_client_saved([] {}); }, 1s)) {
+      return;
+    }
+    if (random_.draw_chance(0.2)) {
+      guest.has_ended = true;
+      (*handle)->record_client_end(Volume::ClientEnd::kClean);
+    }
+    Write& write = writes_.emplace_back(Write{
+        &guest, guest.volume_name, guest.gateway->get_name(), (writes_.size() + 1) * kBlockSize,
+        world.get_elapsed_time(), kNever, std::move(*handle)});
+    const std::string text =
+        fmt::format("write by {} to {} on {}", guest.host, guest.export_name, write.gateway_name);
     record_event("start " + text);
     write.handle->write(write.offset, make_chunk(0, write.offset).get_slice(0, kBlockSize),
                         [this, &write, text](const Result<>& result) {
@@ -235,6 +310,27 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
     return grants;
   }
 
+  // False if the attachment in which `guest` wrote at `previous_time` has ended before `write`.
+  bool may_guest_continue(const Guest& guest, Duration previous_time, const Write& write) const {
+    for (const Command* grant : list_grants(previous_time, write.start_time)) {
+      if (guest.export_name == guest.volume_name && grant->gateway_name == write.gateway_name &&
+          grant->text.find("forget_clients") != std::string::npos) {
+        return true;
+      }
+    }
+    const auto is_detach_between = [&](const Command& command) {
+      return command.kind == Kind::kDetach && command.is_successful &&
+             command.volume_name == guest.volume_name && command.start_time > previous_time &&
+             command.end_time < write.start_time;
+    };
+    const auto is_writer_between = [&](const Write& other) {
+      return other.volume_name == guest.volume_name && other.gateway_name != write.gateway_name &&
+             other.start_time > previous_time && other.acknowledgement_time < write.start_time;
+    };
+    return std::ranges::none_of(commands_, is_detach_between) &&
+           std::ranges::none_of(writes_, is_writer_between);
+  }
+
   void check_revocation(const Command& command) {
     for (const Write& write : writes_) {
       const bool is_revoked = command.kind == Kind::kDetach
@@ -277,7 +373,10 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
 
   Random random_{GetParam() + (uint64_t{1U + GTEST_FLAG_GET(random_seed)} << 32)};
   std::deque<Command> commands_;
+  std::deque<Guest> guests_;
   std::deque<Write> writes_;
+  // The latest VOLUME:TOKEN in a reply, by volume and gateway.
+  std::map<std::pair<std::string, std::string>, std::string> export_names_;
   std::string trace_;
 };
 
@@ -287,7 +386,20 @@ TEST_P(CommandOverlapTest, SuccessfulCommandsAgreeWithTheAcknowledgedWrites) {
   }
   world.run_for(90s);
   check_commands();
+  check_guests();
   check_acknowledged_writes();
+}
+
+TEST_P(CommandOverlapTest, GuestKeepsBothNamesWhileItsAttachmentLasts) {
+  ASSERT_NO_FATAL_FAILURE(reconnect_and_write("v"));
+  const std::string token_name = get_volume("v").nbd_export();  // Empty before the version's rise.
+  for (int step = 0; step < 100; ++step) {
+    run_harmless_step();
+  }
+  world.run_for(90s);
+  ASSERT_EQ(get_volume("v").gateway(), "gateway0");
+  reconnect_and_write("v");
+  reconnect_and_write(token_name.empty() ? "v" : token_name);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CommandOverlapTest, testing::Range<uint64_t>(0, 20));
