@@ -46,3 +46,8 @@ may have finished was `failed` while its nodes were down, with the advice to del
 - After a restore without the command and without a merge, a deleted volume stays attached while a voter is down or has a stale copy. The first version waited for any silent node, which the tester showed to be needless. That state equals two rolled-back disks, and a stall is the smaller error. Two tests of it now use the marker, and `UnmarkedRestoreTest` is the expected failure.
 - The command always causes a merge, so schedules always pause their retention.
 - The hosts share nothing but the file, so a second restore of one backup has the same token. A member that missed it is not refused, as with etcd's own procedure.
+
+## The gate
+
+`RestoreGate` replaces the six guards of `AdminTask`: a task names its action, and the gate chooses the waits. `AdminService` does not apply it before every task, because a task needs it only in the poll in
+which it acts. A repeated attach or a forced detach would otherwise wait for a quorum that it does not need. So a new task can still omit the call.

@@ -183,25 +183,10 @@ class AttachTask final : public AdminTask {
           !ended && !forgets_clients_) {
         return ended;
       }
-      if (Outcome confirmed = wait_for_confirmation(volume, is_expired);
-          !confirmed || !*confirmed) {
-        return confirmed;
-      }
-      if (Outcome recorded = wait_for_clone_evidence(volume, is_expired); !recorded || !*recorded) {
-        return recorded;
-      }
-      if (Outcome fenced = wait_for_lost_grant_fence(volume, is_expired); !fenced || !*fenced) {
-        return fenced;
-      }
-      // An unfenced writer of a peer would not share this gateway's snapshot epoch.
-      for (const VolumeState* peer : state_.list_epoch_peers(volume)) {
-        if (peer->record.is_fence_pending()) {
-          return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, *peer); });
-        }
-      }
-      if (Outcome recorded = wait_for_grant_evidence(volume, gateway_.name, is_expired);
-          !recorded || !*recorded) {
-        return recorded;
+      if (Outcome ready =
+              gate_.check_volume_ready(volume, VolumeAction::kAttach, is_expired, gateway_.name);
+          !ready || !*ready) {
+        return ready;
       }
       STEADYDISK_CHECK(!may_have_lost_grant(volume), "volume={}", export_.name);
       change_attachment(state_, volume, attachment_event::Attach{gateway_.name});
@@ -365,7 +350,7 @@ class DetachTask final : public AdminTask {
       gateway_wait_.add_gateways(context_, gateway_names);
     } else if (is_forced_ && volume->record.gateway().empty() && has_lost_grant_evidence(*volume) &&
                !is_grant_in_use(state_, *volume)) {
-      return wait_for_lost_grant_fence(*volume, is_expired);
+      return gate_.check_volume_ready(*volume, VolumeAction::kExcludeLostGrants, is_expired);
     } else if (!have_checks_passed_ && check_.get_pending_change().has_suspended_attach) {
       if (Outcome allowed = poll_checks(is_expired); !allowed || !*allowed) {
         return allowed;

@@ -238,7 +238,8 @@ class ImportTask final : public AdminTask {
                                       ? proto::ChangeImport::CANCEL
                                       : proto::ChangeImport::START_WRITES;
       if (issues_grant || action == marking_action) {
-        if (Outcome confirmed = wait_for_confirmation(*volume, is_expired);
+        if (Outcome confirmed =
+                gate_.check_volume_ready(*volume, VolumeAction::kChange, is_expired);
             !confirmed || !*confirmed) {
           return confirmed;
         }

@@ -135,8 +135,8 @@ class ConsistencyGroupTask final : public AdminTask {
       }
     }
     // An unfenced former writer would go on with the former clocks.
-    for (const VolumeState* volume : list_involved_volumes(state_, volumes, group_)) {
-      if (Outcome confirmed = wait_for_confirmation(*volume, is_expired);
+    for (VolumeState* volume : list_involved_volumes(state_, volumes, group_)) {
+      if (Outcome confirmed = gate_.check_volume_ready(*volume, VolumeAction::kChange, is_expired);
           !confirmed || !*confirmed) {
         return confirmed;
       }

@@ -321,9 +321,7 @@ class StartMigrationTask final : public MigrationTask {
       return fenced;
     }
     return poll_volumes(peers, [&](VolumeState& peer) {
-      const Outcome confirmed = wait_for_confirmation(peer, is_expired);
-      return confirmed && *confirmed ? wait_for_grant_evidence(peer, standby_.name, is_expired)
-                                     : confirmed;
+      return gate_.check_volume_ready(peer, VolumeAction::kMigrate, is_expired, standby_.name);
     });
   }
 
@@ -341,7 +339,7 @@ class StartMigrationTask final : public MigrationTask {
         });
       }
     }
-    return wait_for_lost_grant_fence(volume, is_expired);
+    return gate_.check_volume_ready(volume, VolumeAction::kExcludeLostGrants, is_expired);
   }
 
   Outcome wait_for_standby(VolumeState& volume, bool is_expired) const {
@@ -385,7 +383,8 @@ class FinishMigrationTask final : public MigrationTask {
         const std::vector names{volume.record.gateway(), volume.record.standby_gateway()};
         change_migration(state_, volume, attachment_event::FinishMigration{});
         gateway_wait_.add_gateways(context_, names);
-      } else if (Outcome confirmed = wait_for_confirmation(volume, is_expired);
+      } else if (Outcome confirmed =
+                     gate_.check_volume_ready(volume, VolumeAction::kChange, is_expired);
                  !confirmed || !*confirmed) {
         return confirmed;  // A restored catalog may lack a later migration.
       }
@@ -520,7 +519,7 @@ class AbortMigrationTask final : public MigrationTask {
 
   // Only the groups' reports show a migration that a catalog restore has lost.
   Outcome abort_lost_migration(VolumeState& volume, bool is_expired) {
-    if (Outcome confirmed = wait_for_confirmation(volume, is_expired);
+    if (Outcome confirmed = gate_.check_volume_ready(volume, VolumeAction::kChange, is_expired);
         !confirmed || !*confirmed || !may_have_lost_standby(volume)) {
       return confirmed;
     }

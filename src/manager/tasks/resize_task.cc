@@ -70,7 +70,8 @@ class ResizeTask final : public AdminTask {
     if (volume.record.is_fence_pending()) {
       return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, volume); });
     }
-    if (Outcome confirmed = wait_for_confirmation(volume, is_expired); !confirmed || !*confirmed) {
+    if (Outcome confirmed = gate_.check_volume_ready(volume, VolumeAction::kChange, is_expired);
+        !confirmed || !*confirmed) {
       return confirmed;
     }
     const bool needs_groups = get_group_count(size_bytes_) > volume.groups.size();

@@ -95,7 +95,7 @@ class RevertTask final : public AdminTask {
  private:
   Outcome start_reverts(bool is_expired) {
     for (const proto::SnapshotRecord& snapshot : snapshots_) {
-      const VolumeState* volume = state_.find_volume(snapshot.volume_id());
+      VolumeState* volume = state_.find_volume(snapshot.volume_id());
       if (volume == nullptr || !volume->snapshots.contains(snapshot.name()) ||
           volume->snapshots.at(snapshot.name()).id() != snapshot.id()) {
         return fail_as_deleted();
@@ -103,7 +103,8 @@ class RevertTask final : public AdminTask {
       if (Result<> revertible = check_revertible(state_, *volume); !revertible) {
         return revertible;
       }
-      if (Outcome confirmed = wait_for_reports(*volume, is_expired); !confirmed || !*confirmed) {
+      if (Outcome confirmed = gate_.check_volume_ready(*volume, VolumeAction::kRevert, is_expired);
+          !confirmed || !*confirmed) {
         return confirmed;
       }
       // A group that has yet to cut a snapshot would cut it in the middle of the revert.
@@ -267,8 +268,8 @@ class AbortRevertTask final : public AdminTask {
     proto::VolumeRecord& record = volume->record;
     if (record.has_revert() && record.revert_request_id() == revert_request_id_) {
       // Without a quorum nothing commits, but the abort lets the volume be deleted.
-      if (Outcome confirmed = wait_for_confirmation(*volume, is_expired);
-          (!confirmed || !*confirmed) && !is_quorum_lost(state_, *volume)) {
+      if (Outcome confirmed = gate_.check_volume_ready(*volume, VolumeAction::kDelete, is_expired);
+          !confirmed || !*confirmed) {
         return confirmed;
       }
       count_rare_path<"manager.revert_aborted">();

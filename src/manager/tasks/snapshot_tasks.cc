@@ -134,11 +134,11 @@ class CreateSnapshotsTask final : public AdminTask {
       if (Result<> allowed = check_targets(); !allowed) {
         return allowed;
       }
-      for (const VolumeState* peer : state_.list_epoch_peers(get_volume(targets_.front()))) {
+      for (VolumeState* peer : state_.list_epoch_peers(get_volume(targets_.front()))) {
         if (peer->record.id() != targets_.front().volume_id && is_volume_missing(state_, *peer)) {
           continue;
         }
-        if (Outcome confirmed = wait_for_confirmation(*peer, is_expired);
+        if (Outcome confirmed = gate_.check_volume_ready(*peer, VolumeAction::kChange, is_expired);
             !confirmed || !*confirmed) {
           return confirmed;
         }
@@ -485,7 +485,7 @@ class DeleteSnapshotTask final : public AdminTask {
         if (Result<> complete = check_no_clone_is_unlisted(state_); !complete) {
           return complete;
         }
-        if (Outcome confirmed = wait_for_deletion_evidence(volume, is_expired);
+        if (Outcome confirmed = gate_.check_volume_ready(volume, VolumeAction::kDelete, is_expired);
             !confirmed || !*confirmed) {
           return confirmed;
         }

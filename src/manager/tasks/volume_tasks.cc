@@ -141,7 +141,8 @@ class CreateVolumeTask final : public AdminTask {
     if (volume == nullptr) {
       return fail_as_deleted();
     }
-    if (Outcome recorded = wait_for_clone_evidence(*volume, is_expired);
+    if (Outcome recorded =
+            gate_.check_volume_ready(*volume, VolumeAction::kAcknowledgeClone, is_expired);
         volume->record.is_ready()) {
       return recorded;
     }
@@ -248,7 +249,7 @@ class DeleteVolumeTask final : public AdminTask {
     if (volume == nullptr) {
       return Result<>{};
     }
-    if (Outcome confirmed = wait_for_deletion_evidence(*volume, is_expired);
+    if (Outcome confirmed = gate_.check_volume_ready(*volume, VolumeAction::kDelete, is_expired);
         !is_forced_ && (!confirmed || !*confirmed)) {
       return confirmed;
     }
