@@ -122,7 +122,9 @@ def test_live_migration_after_an_aborted_one(cluster, image, start_guest):
 
     def start_migration(bytes_per_second):
         cluster.run_command("volume", "migrate", "disk", "--to", "gateway-1")
-        destination = start_guest("disk", gateway="gateway-1", is_incoming=True)
+        # The first destination is killed, after which only a token opens the volume there.
+        export = cluster.query_json("volume", "show", "disk")["standby_nbd_export"]
+        destination = start_guest(export, gateway="gateway-1", is_incoming=True)
         source.execute_monitor_command(
             "migrate-set-parameters", {"max-bandwidth": bytes_per_second, "downtime-limit": 2000})
         source.execute_monitor_command("migrate", {"uri": destination.migration_uri})
@@ -146,4 +148,5 @@ def test_live_migration_after_an_aborted_one(cluster, image, start_guest):
     assert source.process.wait() == 0
     wait_until(lambda: cluster.query_json("volume", "show", "disk")["gateway"] == "gateway-1",
                "the manager has recorded the move")
-    assert_survives_power_loss(destination, start_guest, "disk", gateway="gateway-1")
+    export = cluster.query_json("volume", "show", "disk")["nbd_export"]
+    assert_survives_power_loss(destination, start_guest, export, gateway="gateway-1")

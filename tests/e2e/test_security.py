@@ -362,7 +362,7 @@ def test_change_is_refused_while_it_cannot_be_audited(secure):
     assert read_audit_records(log_path.read_text())[0]["action"] == "delete_volumes"
 
 
-@pytest.mark.parametrize("kind, version", [("manager", 1), ("node", 2)])
+@pytest.mark.parametrize("kind, version", [("manager", 1), ("node", 4)])
 def test_listener_answers_another_wire_version_with_its_own(shared, kind, version):
     """A control frame always has version 1, and a data frame at least the cluster version."""
     shared.get_alert(kind, shared.tls_directory / "admin")  # Its warning must not hide the next.

@@ -50,7 +50,7 @@ def encode_snapshot_read(group_id, member_id, snapshot_epoch):
     """A frame with a ReadRequest of src/wire/client_messages.h, in version 1."""
     body = struct.pack("<BQQ24xxIIQ33x", READ_REQUEST_TYPE, group_id, member_id, 0,
                        READ_BYTES // 4096, snapshot_epoch)
-    checked_bytes = struct.pack("<IIHH", len(body), 0, 2, 2) + body
+    checked_bytes = struct.pack("<IIHH", len(body), 0, 4, 4) + body
     checksum = XXHASH.XXH3_64bits(checked_bytes, ctypes.c_size_t(len(checked_bytes)))
     return struct.pack("<HHI", 0xD15C, 1, checksum & 0xFFFFFFFF) + checked_bytes
 

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import json
 import random
 import signal
 import struct
@@ -121,11 +122,20 @@ def test_clones_are_independent_of_their_origin_and_of_each_other(shared_cluster
 
 def test_clone_serves_io_during_its_copy_which_survives_a_crash_of_everything(make_cluster):
     cluster = make_cluster()
-    cluster.start_cluster(nodes=3)
+    cluster.start_cluster(nodes=3, capacity="384MiB")
     image = make_image(2, 64 * MIB)
     origin = create_golden_snapshot(cluster, image)
-    # A second copy of the origin would fill the nodes to more than 85%, so the copy must pause.
-    cluster.create_attached_volume("ballast", 64 * MIB)
+
+    def restart_with_node_settings(**settings):
+        cluster.stop_cluster()
+        path = cluster.directory / "cluster.json"
+        path.write_text(json.dumps({**json.loads(path.read_text()), "node_settings": settings}))
+        cluster.resume_cluster()
+
+    restart_with_node_settings(pacing_mode="fixed", pacing_rate="200000")
+    cluster.run_command("volume", "create", "clone", "--from", f"{origin}@golden")
+    # The rest of the origin would now fill the nodes to more than 85%, so the copy must pause.
+    cluster.create_attached_volume("ballast", 128 * MIB)
     with cluster.open_export("ballast") as handle:
         def fill_ballast():
             status = cluster.get_status()
@@ -133,9 +143,9 @@ def test_clone_serves_io_during_its_copy_which_survives_a_crash_of_everything(ma
                 handle.pwrite(b"\x01" * MIB, next(offsets))
                 return False
             return True
-        offsets = iter(range(0, 64 * MIB, MIB))
+        offsets = iter(range(0, 128 * MIB, MIB))
         wait_until(fill_ballast, "the nodes are 80% full")
-    cluster.run_command("volume", "create", "clone", "--from", f"{origin}@golden")
+    restart_with_node_settings()
     cluster.run_command("volume", "attach", "clone", "--gateway", "gateway-0")
     wait_until(lambda: "% full" in (show_volume(cluster, "clone")["copy"]["stall_cause"] or ""),
                "the copy pauses")

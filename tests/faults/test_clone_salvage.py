@@ -14,7 +14,8 @@ def test_salvage_of_a_copying_clone_reads_its_origin(
         process_cluster: ProcessCluster, killed_nodes: list[str]) -> None:
     cluster, data = process_cluster, os.urandom(8 * EXTENT_BYTES)
     image = bytearray(data + bytes(EXTENT_BYTES))
-    cluster.start_cluster(nodes=3, pacing_mode="fixed", pacing_rate=1_000_000)
+    cluster.start_cluster(nodes=3, capacity_bytes=4 * len(data), pacing_mode="fixed",
+                          pacing_rate=1_000_000)
     origin = create_disk(cluster, len(image), data)
     wait_until_stored(cluster, len(data))
     cluster.run_command("snapshot", "create", "disk@first")
