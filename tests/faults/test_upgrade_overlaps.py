@@ -167,5 +167,8 @@ def test_former_client_cannot_reach_the_next_attachment(transition: Transition,
     cluster.start_process(SOURCE)
     cluster.wait_until_joined()
     cluster.run_command("volume", "attach", "data", "--gateway", SOURCE)
+    # Not open_export(), which adds the new attachment's token if the plain name is refused.
+    handle = nbd.NBD()
+    handle.set_export_name("data")
     with pytest.raises(nbd.Error):
-        cluster.write_export("data", LATE_BLOCK)
+        handle.connect_unix(cluster.get_nbd_socket(SOURCE))
