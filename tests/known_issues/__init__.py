@@ -1,1 +1,1 @@
-"""One test for each entry of the README's "Known issues"."""
+"""Tests of the entries of docs/known-issues.md."""

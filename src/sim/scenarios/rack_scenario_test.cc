@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
+#include "base/check.h"
 #include "sim/cluster/simulation_log.h"
 #include "sim/cluster/status_checker.h"
 #include "simio/expected_failure.h"
