@@ -48,7 +48,7 @@ void PartialCopies::read_own_copy(const LogEntry& entry) {
                      .hedged_position = stored_.get_metadata().hedged_position,
                      .write = *entry.get_mutation()};
   if (entry.is_readable()) {
-    insert_copy(std::move(record));
+    insert_copy(record);
     return;
   }
   const BlockRange blocks = record.write.blocks;
@@ -67,14 +67,14 @@ void PartialCopies::read_own_copy(const LogEntry& entry) {
           }
           if (--*pending_block_count == 0) {
             --pending_read_count_;
-            insert_copy(std::move(record));
+            insert_copy(record);
           }
         }));
   }
 }
 
 // A holder repeats its copy, and can read other blocks of it after each restart.
-void PartialCopies::insert_copy(PartialCopy record) {
+void PartialCopies::insert_copy(const PartialCopy& record) {
   const uint32_t intact_mask = record.compute_intact_mask();
   Copy& copy = copies_[record.position]
                    .try_emplace(record.holder_id, Copy{record, intact_mask})

@@ -54,7 +54,7 @@ class PartialCopies {
   };
 
   void read_own_copy(const LogEntry& entry);
-  void insert_copy(PartialCopy record);
+  void insert_copy(const PartialCopy& record);
   bool save_copy(const PartialCopy& record);
   bool has_space_for_received_copy(const PartialCopy& record) const;
   bool is_needed(const PartialCopy& record) const;
