@@ -377,7 +377,9 @@ void ClusterRun::finish_run(const std::function<void()>& on_disconnected) {
   }
   const size_t first_phase_index = report_.phases.size();
   LoadRun::finish_run(get_disks());
-  on_disconnected();
+  if (on_disconnected) {
+    on_disconnected();
+  }
   destroy_cluster();
   report_history(first_phase_index);
 }

@@ -65,7 +65,7 @@ class ClusterRun : public LoadRun {
 
   // Stops the traffic, verifies volumes and snapshots, ends the cluster and summarizes the phases.
   // `on_disconnected` runs once the load generator has closed its connections.
-  void finish_run(const std::function<void()>& on_disconnected = [] {});
+  void finish_run(const std::function<void()>& on_disconnected = nullptr);
   // Only in `on_disconnected`. Stops all processes, and returns the seconds from their start until
   // every volume is exported and available.
   double measure_cold_start();
