@@ -181,6 +181,8 @@ RULE_CONFIGURATIONS = {
     "ABORT_AWAITS_RENEWAL": "migration",
     "FINISH_AWAITS_FENCE": "migration",
     "STANDBY_READ_COMMITS_BARRIER": "migration",
+    "DISPLACEMENT_MAKES_ABORT_LATE": "migration",
+    "DETACH_MAKES_OUTCOME_UNKNOWN": "migration",
     "OPENING_FENCE_IS_CONDITIONAL": "attachment",
     "OPENING_READS_COMMITTED_FENCE": "attachment",
     "OPENING_READS_ALL_GROUPS_FIRST": "attachment",
