@@ -29,3 +29,15 @@ have stopped every disk. Releases 0.2.0 and 0.2.1 both announce version 2, so th
 
 On 400 hosts some group is always moving, so the leader remembers each group that has passed. It forgets them when it sees a node of the
 previous release, or loses the election. The first check is cheap and can become false again, so it applies at the moment of the rise.
+
+## Cost of the fixes of version 4
+
+`bench storm --no-baselines` with TLS on 32 idle EPYC cores, three alternating runs each. No byte was wrong, and the ranges overlap.
+
+| | 10ab197 | cdd6937 |
+| --- | --- | --- |
+| Idle write p99, ms | 1.93, 1.79, 1.85 | 1.94, 2.05, 1.84 |
+| Storm write p99, ms | 2.16, 2.10, 2.14 | 2.33, 2.03, 2.13 |
+| Rebuild write p99, ms | 3.11, 2.47, 2.26 | 2.66, 2.30, 2.36 |
+| Late writes per million, idle | 1, 2, 468 | 2, 1,014, 89 |
+| Late writes per million, storm | 496, 112, 153 | 51, 231, 59 |
