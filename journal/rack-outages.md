@@ -28,9 +28,4 @@ On six nodes with 2,048 groups, no group shared a rack 60 s after a pause of 10 
 - That substitute is evictable while the original catches up. If the rack fails again, it records the node's new `start_count`, or it would never be evictable again.
 - The fill deferral is a lease that the sweep renews. At 400,000 unsettled groups a sweep takes 12 s, so the lease grows with their number.
 - Each node counts its voters that share a rack. The balancer serves all such nodes in each tick, instead of one node of the cluster, and its budget grows with the nodes. Not measured at fleet size.
-
-## Open
-
-With three racks, the spare shares one with a voter, and those two can secure a write. A second rack has it in memory, so a loss needs that rack's destruction and a crash before the stalled device resumes.
-Dropping such spares would cost every three-rack cluster its hedging. The fix is for the primary to ignore that voter's durability when it secures a write, which needs the racks in the membership.
-`AcknowledgementNeedsDevicesInTwoRacks` is the expected failure.
+- With three racks, the spare shares one with a voter. Those two [secure no write](bug-write-secured-in-one-rack.md).

@@ -74,6 +74,7 @@
 #define FINAL_AWAITS_SECURED_ENTRIES 59
 #define LATER_COMMIT_GIVES_NO_FLOOR 70
 #define JOINT_WAIVER_NEEDS_BETTER_LOG 71
+#define SECURING_NEEDS_TWO_RACKS 72
 
 #define HIGHER(left, right) ((left) > (right) -> (left) : (right))
 

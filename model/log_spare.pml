@@ -7,6 +7,7 @@
  * voters. WITHOUT_FIRST_SPARE starts the group without a spare, as an upgrade does. WITH_OLD_SPARE
  * lets a spare return with an old or empty disk. MAX_RESTART_COUNT limits the restarts that forget
  * entries. WITH_DEPOSED_JOINT starts a change of the spare in a state that a search reaches too late.
+ * SPARE_RACK_VOTER=0..2 puts the spare into that voter's rack.
  */
 
 #ifdef HEDGED_TERM
@@ -21,6 +22,12 @@
 #define SPARE_EXISTS(spare) ((spare) == 1)
 #else
 #define SPARE_EXISTS(spare) true
+#endif
+
+#ifdef SPARE_RACK_VOTER
+#define SPARE_RACK_BIT BIT(SPARE_RACK_VOTER)
+#else
+#define SPARE_RACK_BIT SPARE_BIT
 #endif
 
 /* Durable state. A spare holds the entries above spare_base_index through spare_end. */
@@ -175,6 +182,7 @@ inline answer_durable(term, index) {
   d_step {
     term == promised_term[_pid] && MAY_HEDGE(term, index) && MAY_PARTICIPATE(_pid) &&
     index <= MATCH_INDEX(term_primary[term], _pid) &&
+    RULE(SECURING_NEEDS_TWO_RACKS, BIT(_pid) != SPARE_RACK_BIT) &&
     CONTAINS(durable_position[_pid], POSITION_IN_TERM(term, index)) &&
 #ifdef WITH_DAMAGED_TAIL
     (!HAS_BIT(substitute_mask, _pid) || HAS_DAMAGED_ENTRY(committed_position)) && /* H1. */
@@ -517,7 +525,7 @@ inline ask_old_spare() {
 
 inline add_spare_copy(position) {
   member_mask =
-    member_mask | (SPARE_HOLDS(0, position) || SPARE_HOLDS(1, position) -> SPARE_BIT : 0)
+    member_mask | (SPARE_HOLDS(0, position) || SPARE_HOLDS(1, position) -> SPARE_RACK_BIT : 0)
 }
 
 #ifdef WITH_DAMAGED_TAIL

@@ -366,9 +366,10 @@ void ManagerSession::handle_directory(const proto::DirectoryUpdate& update) {
   for (const proto::NodeAddress& peer : update.nodes()) {
     parts_.peer_monitor.set_peer_present(
         peer.node_id(), !peer.is_replaced() && peer.node_id() != parts_.identity.node_id);
-    if (parts_.identity.set_peer_address(peer.node_id(), peer.address())) {
+    if (const PeerAddress address{peer.node_id(), peer.address(), peer.rack()};
+        parts_.identity.set_peer_address(address)) {
       parts_.transport.set_peer_address(peer.node_id(), peer.address());
-      changed_peers.push_back({peer.node_id(), peer.address()});
+      changed_peers.push_back(address);
     }
   }
   parts_.peer_monitor.update_monitored_peers();

@@ -28,12 +28,17 @@ void NodeIdentity::save_to(BlockStore& store) const {
   store.set_node_metadata({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
-bool NodeIdentity::set_peer_address(NodeId peer_id, const std::string& address) {
-  auto peer = std::ranges::lower_bound(peers, peer_id, {}, &PeerAddress::node_id);
-  if (peer == peers.end() || peer->node_id != peer_id) {
-    peer = peers.insert(peer, {peer_id, {}});
+bool NodeIdentity::set_peer_address(const PeerAddress& peer) {
+  auto entry = std::ranges::lower_bound(peers, peer.node_id, {}, &PeerAddress::node_id);
+  if (entry == peers.end() || entry->node_id != peer.node_id) {
+    entry = peers.insert(entry, {.node_id = peer.node_id});
   }
-  return std::exchange(peer->address, address) != address;
+  return std::exchange(*entry, peer) != peer;
+}
+
+std::string_view NodeIdentity::get_peer_rack(NodeId peer_id) const {
+  const auto peer = std::ranges::lower_bound(peers, peer_id, {}, &PeerAddress::node_id);
+  return peer != peers.end() && peer->node_id == peer_id ? peer->rack : std::string_view();
 }
 
 }  // namespace steadydisk

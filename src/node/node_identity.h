@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "control/file_identity.h"
@@ -12,8 +13,11 @@ namespace steadydisk {
 struct PeerAddress {
   NodeId node_id = 0;
   std::string address;
+  std::string rack;
 
   STEADYDISK_FIELDS(node_id, address)
+  STEADYDISK_FIELDS_SINCE(4, rack)
+  bool operator==(const PeerAddress&) const = default;
 };
 
 // What a node keeps in its store so that it can restart and serve with no manager.
@@ -41,8 +45,10 @@ struct NodeIdentity {
     return are_different_files(file_identity, current_file_identity);
   }
   NodeId get_highest_peer_id() const { return peers.empty() ? 0 : peers.back().node_id; }
-  // Returns true if the address is new or different.
-  bool set_peer_address(NodeId peer_id, const std::string& address);
+  // Returns true if `peer` is new or different.
+  bool set_peer_address(const PeerAddress& peer);
+  // Empty if the node is unknown or has no rack label.
+  std::string_view get_peer_rack(NodeId peer_id) const;
 };
 
 }  // namespace steadydisk

@@ -14,7 +14,7 @@ TEST_F(PeerProberTest, SendsFewerProbesOnlyWhileItLacksCpuTime) {
   NodeIdentity identity{.cluster_id = 1, .node_id = 6};
   proto::HealthNotice notice;
   for (NodeId node_id = 1; node_id <= 5; ++node_id) {
-    identity.set_peer_address(node_id, "peers:1");
+    identity.set_peer_address({.node_id = node_id, .address = "peers:1"});
     notice.add_probe_target_ids(node_id);
   }
   SimulatedProcess server_process(world, "peers");

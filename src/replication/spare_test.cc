@@ -26,6 +26,14 @@ class SpareTest : public GroupFixture {
       get_member(id).restart();
     }
   }
+  // Member `id` is in the rack that character `id - 1` of `racks` names.
+  void set_racks(std::string_view racks) {
+    for (const NodeId id : {1, 2, 3, 4}) {
+      get_member(id).get_context().get_rack = [racks](NodeId node_id) {
+        return racks.substr(node_id - 1, 1);
+      };
+    }
+  }
   size_t count_spare_entries() { return get_member(5).get_stored().get_log_tail().size(); }
 
   // Afterwards only the disks of `durable_id` and the spare have seed 2, which was acknowledged.
@@ -126,6 +134,30 @@ TEST_F(SpareTest, AcknowledgesNothingOnOneDurableCopy) {
   set_hanging({1}, false);
   set_hanging({5});
   EXPECT_FALSE(write_block(1, 1, 3));
+}
+
+TEST_F(SpareTest, VoterInTheRackOfTheSpareIsNoSecondCopyIfTheVotersHaveThreeRacks) {
+  const std::map<std::string_view, NodeId> excluded_ids = {
+      {"abc-a", 1}, {"abc-b", 2}, {"abc-c", 3}, {"abc-d", 0}, {"aab-b", 0}, {"aaa-a", 0}};
+  for (const auto& [racks, excluded_id] : excluded_ids) {
+    set_racks(racks);
+    for (NodeId id = 1; id <= 3; ++id) {
+      set_hanging({id % 3 + 1, (id + 1) % 3 + 1});
+      EXPECT_EQ(write_block(1, 0, 2), id != excluded_id) << racks << " durable_id=" << id;
+      set_hanging({1, 2, 3}, false);
+      world.run_for(3s);
+    }
+  }
+}
+
+TEST_F(SpareTest, ChangeToVotersInTwoRacksKeepsTheRackRuleUntilItCommits) {
+  set_racks("abcba");
+  set_hanging({2, 3});
+  Membership membership = make_membership_replacing_member_3();
+  membership.spare = get_spare();
+  send_operation(1, membership);
+  world.run_for(10ms);
+  EXPECT_FALSE(write_block(1, 0, 2));
 }
 
 TEST_F(SpareTest, ControlOperationWaitsForItsCommitButDelaysNoWrite) {

@@ -42,6 +42,8 @@ CONFIGURATIONS = {
     "spare": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2",
     "spare_three_terms": f"{SPARE} MAX_TERM=3 MAX_INDEX=1",
     "spare_second_term": f"{SPARE} MAX_TERM=3 MAX_INDEX=2 HEDGED_TERM=2 MAX_RESTART_COUNT=1",
+    "spare_in_primary_rack": f"{SPARE} MAX_TERM=2 MAX_INDEX=2 SPARE_RACK_VOTER=0",
+    "spare_in_backup_rack": f"{SPARE} MAX_TERM=2 MAX_INDEX=2 SPARE_RACK_VOTER=1",
     "spare_change": f"{SPARE} MAX_TERM=2 MAX_INDEX=2 WITH_SPARE_CHANGE",
     "spare_deposed_joint": (
         f"{SPARE} MAX_TERM=3 MAX_INDEX=4 WITH_SPARE_CHANGE WITH_DEPOSED_JOINT HEDGED_TERM=2"
@@ -132,6 +134,7 @@ RULE_CONFIGURATIONS = {
     "SECURING_NEEDS_DURABLE_VOTER": "spare",
     "SECURING_NEEDS_BACKUP_RECEIPT": "spare",
     "SECURING_NEEDS_HEDGED_POSITION": "spare",
+    "SECURING_NEEDS_TWO_RACKS": "spare_in_backup_rack",
     "RECEIPT_RESPECTS_PROMISE": "spare",
     "SPARE_STORES_PREDECESSORS": "spare",
     "SPARE_RESPECTS_PROMISE": "spare",

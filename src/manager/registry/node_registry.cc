@@ -50,6 +50,7 @@ uint64_t issue_start_count(proto::NodeRecord& record, const proto::RegisterNode&
 
 void add_address(const NodeState& node, proto::FromManager& message) {
   proto::NodeAddress& entry = *message.mutable_directory_update()->add_nodes();
+  entry.set_rack(node.record.rack());
   entry.set_node_id(node.record.id());
   entry.set_address(node.record.address());
   entry.set_is_replaced(node.record.is_replaced());
@@ -361,7 +362,8 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
 
   proto::NodeRecord& record = node.record;
   const bool is_address_changed = record.address() != request.address() || record.is_replaced() ||
-                                  record.id() != request.node_id();
+                                  record.id() != request.node_id() ||
+                                  record.rack() != request.rack();
   // Only a store that a restored catalog lacks gets here as a copy. It needs a record to be
   // confirmed.
   record.set_is_store_copy(is_unconfirmed_copy(record, request));

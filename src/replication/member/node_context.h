@@ -2,7 +2,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <string_view>
 
 #include "base/histogram.h"
 #include "io/runtime.h"
@@ -71,6 +73,8 @@ struct NodeContext {
   ReplicationOptions options;
   // Called when Replica::get_status() of that member has changed.
   Callback<MemberId> on_status_change;
+  // A node with an empty label shares a rack with no other.
+  std::function<std::string_view(NodeId)> get_rack = [](NodeId) { return std::string_view(); };
 
   NodeId node_id = 0;
   bool may_have_former_disk = false;  // See proto::NodeRegistered::has_former_disk.

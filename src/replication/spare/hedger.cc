@@ -1,6 +1,8 @@
 #include "replication/spare/hedger.h"
 
 #include <algorithm>
+#include <string_view>
+#include <vector>
 
 #include "base/rare_path.h"
 #include "replication/spare/hedged_position.h"
@@ -12,6 +14,22 @@ namespace {
 bool is_in_all_voter_lists(const Membership& membership, MemberId member_id) {
   return contains_member(membership.voters, member_id) &&
          (!membership.is_joint() || contains_member(membership.outgoing_voters, member_id));
+}
+
+// With voters in fewer than three racks, a commit can be confined to one rack too.
+bool may_pair_with_spare(const MemberContext& context, const Member& voter, const Member& spare) {
+  const auto& get_rack = context.node.get_rack;
+  if (get_rack(voter.node_id).empty() || get_rack(voter.node_id) != get_rack(spare.node_id)) {
+    return true;
+  }
+  std::vector<std::string_view> racks;
+  for (const Member& member : context.log.get_head().membership.list_all_voters()) {
+    const std::string_view rack = get_rack(member.node_id);
+    if (rack.empty() || std::ranges::count(racks, rack) == 0) {
+      racks.push_back(rack);
+    }
+  }
+  return racks.size() < kReplicaCount;
 }
 
 }  // namespace
@@ -112,7 +130,9 @@ void Hedger::hedge_log() {
   }
   record_hedged_position(context_, last_index,
                          lifetime_.bind([this, last_index](uint32_t device_us) {
-                           local_durable_index_ = last_index;
+                           if (may_pair_with_spare(context_, context_.self, hedged_spare_)) {
+                             local_durable_index_ = last_index;
+                           }
                            on_local_sync_(device_us);
                          }));
 }
@@ -141,7 +161,8 @@ void Hedger::handle_reply(const HedgeReply& reply) {
     }
   } else if (reply.round == round_) {
     raise_index(backup_received_index_);
-    if (reply.status == HedgeReply::Status::kDurable) {
+    if (reply.status == HedgeReply::Status::kDurable &&
+        may_pair_with_spare(context_, reply.header.sender, hedged_spare_)) {
       raise_index(backup_durable_index_);
     }
   }

@@ -4,7 +4,6 @@
 #include "base/check.h"
 #include "sim/cluster/simulation_log.h"
 #include "sim/cluster/status_checker.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -87,7 +86,11 @@ TEST_F(RackScenarioTest, AcknowledgementNeedsDevicesInTwoRacks) {
   for (const auto& node : cluster_.get_nodes()) {
     node->get_disk().set_hanging(node->get_rack_label() != rack);
   }
-  run_expected_failure([&] { EXPECT_FALSE(write_block(100ms)); });
+  EXPECT_FALSE(write_block(100ms));
+  for (const auto& node : cluster_.get_nodes()) {
+    node->get_disk().set_hanging(false);
+  }
+  EXPECT_TRUE(world_.run_until([&] { return is_acknowledged_; }, 1s));
 }
 
 }  // namespace
