@@ -339,8 +339,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         Edit("replication/consensus/backup.cc", "context_.log.is_membership_durable()", "true"),
     ],
     "receipt_before_durable_promise": [
-        Edit("replication/consensus/backup.cc", "if (is_promise_durable &&",
-             "if ((true || is_promise_durable) &&"),
+        Edit("replication/consensus/backup.cc", "context_.promises.is_promise_durable()", "true"),
     ],
     "restart_probe_keeps_receipts": [
         Edit("replication/consensus/primary.cc", "hedger_.discard_backup_replies();", ""),

@@ -57,8 +57,7 @@ Replica::Replica(NodeContext& node, StoredReplica& stored, std::optional<StoreMa
       backup_(context_),
       repairer_(context_),
       read_server_(context_, repairer_),
-      version_source_(context_, repairer_),
-      durable_term_(context_.get_promised_term()) {
+      version_source_(context_, repairer_) {
   context_.on_change = [this] { update_roles(); };
   if (restart_mark) {
     start_restart_check(*restart_mark);
@@ -422,7 +421,7 @@ void Replica::handle_message(ChannelId /*channel*/, FetchReply&& reply) {
 
 void Replica::handle_message(ChannelId channel, const HedgeRequest& request) {
   if (!restart_check_) {
-    backup_.handle_hedge(channel, request, is_promise_durable());
+    backup_.handle_hedge(channel, request);
   }
 }
 
@@ -493,11 +492,7 @@ void Replica::promise_term(Term term, Member primary_hint) {
   STEADYDISK_CHECK(term >= context_.get_promised_term(), "term={} promised_term={}", term,
                    context_.get_promised_term());
   context_.primary_hint = primary_hint;
-  context_.update_metadata([&](ReplicaMetadata& metadata) { metadata.promised_term = term; });
-  context_.node.store.sync(lifetime_.bind([this, term] {
-    durable_term_ = term;
-    update_roles();
-  }));
+  context_.promises.promise_term(term);
   end_current_role();
 }
 
@@ -512,7 +507,8 @@ void Replica::end_current_role() {
 
 // Waiting for the last promise paces elections by the device, however slow it is.
 bool Replica::must_defer_election() const {
-  return (!is_promise_durable() && context_.primary_hint.id != 0) || is_hedge_stalled(context_);
+  return (!context_.promises.is_promise_durable() && context_.primary_hint.id != 0) ||
+         is_hedge_stalled(context_);
 }
 
 bool Replica::may_participate() const {
@@ -527,7 +523,7 @@ void Replica::update_roles() {
   if (restart_check_) {
     update_restart_check();
   }
-  if (candidate_ && candidate_->has_won(is_promise_durable())) {
+  if (candidate_ && candidate_->has_won()) {
     const std::unique_ptr<Candidate> candidate = std::move(candidate_);
     ReplicationStatistics& statistics = context_.node.statistics;
     ++statistics.takeover_count;
@@ -559,8 +555,7 @@ void Replica::check_invariants() const {
   context_.log.check_invariants();
   const Term term = context_.get_promised_term();
   const Term last_term = context_.log.get_last_position().term;
-  STEADYDISK_CHECK(last_term <= term && durable_term_ <= term,
-                   "last_term={} durable_term={} promised_term={}", last_term, durable_term_, term);
+  STEADYDISK_CHECK(last_term <= term, "last_term={} promised_term={}", last_term, term);
   STEADYDISK_CHECK(!primary_ || (!candidate_ && may_participate() && last_term == term),
                    "is_candidate={} may_participate={} last_term={} promised_term={}",
                    candidate_ != nullptr, may_participate(), last_term, term);

@@ -120,7 +120,6 @@ class Replica {
   void handle_unreadable_offer(SpareOffer&& offer);
   bool must_defer_election() const;
   bool may_participate() const;
-  bool is_promise_durable() const { return durable_term_ == context_.get_promised_term(); }
   LogPosition get_vote_floor() const;
 
   // Runs after every event, when no role is on the call stack.
@@ -152,7 +151,6 @@ class Replica {
   LogPosition unreadable_offer_position_;
   Instant unreadable_offer_time_;
   Instant restart_probe_deadline_;  // Until then, another voter is in its restart check.
-  Term durable_term_;
   ReplicaStatus status_;
   Lifetime lifetime_;
 };

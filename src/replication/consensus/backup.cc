@@ -179,7 +179,7 @@ void Backup::handle_install(ChannelId channel, InstallRequest&& request) {
   acknowledge_durable_entries();
 }
 
-void Backup::handle_hedge(ChannelId channel, const HedgeRequest& request, bool is_promise_durable) {
+void Backup::handle_hedge(ChannelId channel, const HedgeRequest& request) {
   const LogIndex index = std::min(request.index, match_index_);
   if (request.term != stream_.term || request.term != context_.get_promised_term() ||
       index <= context_.log.get_commit_index()) {
@@ -188,7 +188,7 @@ void Backup::handle_hedge(ChannelId channel, const HedgeRequest& request, bool i
   HedgeReply reply{context_.make_header(request.header.sender.id), request.term, request.round,
                    HedgeReply::Status::kReceived, index};
   // After a restart, the member must know which spare to seal, and above which term.
-  if (is_promise_durable && context_.log.is_membership_durable()) {
+  if (context_.promises.is_promise_durable() && context_.log.is_membership_durable()) {
     context_.node.transport.send_reply(channel, reply);
   }
   reply.status = HedgeReply::Status::kDurable;

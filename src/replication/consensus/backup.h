@@ -13,7 +13,7 @@ class Backup {
   void handle_append(ChannelId channel, AppendRequest&& request);
   void handle_install(ChannelId channel, InstallRequest&& request);
   // Confirms the matching entries from memory, and again once they are durable.
-  void handle_hedge(ChannelId channel, const HedgeRequest& request, bool is_promise_durable);
+  void handle_hedge(ChannelId channel, const HedgeRequest& request);
   // Call before the log takes entries from any source other than the primary.
   void forget_stream() { select_stream({}); }
   // Call when the local durable index has advanced.

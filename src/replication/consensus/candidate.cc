@@ -158,14 +158,15 @@ void Candidate::release_requests_soon() {
 
 // A voter with an old disk may not know a candidate of a joint configuration, and so not probe it.
 // A confirmation follows the promises of a quorum, so its restart check still finds term_.
-bool Candidate::has_won(bool is_promise_durable) const {
+bool Candidate::has_won() const {
   const bool is_joint = context_.log.get_head().membership.is_joint();
-  return term_ != 0 && has_quorum(is_joint ? confirmations_ : votes_, is_promise_durable);
+  return term_ != 0 &&
+         has_quorum(is_joint ? confirmations_ : votes_, context_.promises.is_promise_durable());
 }
 
-bool Candidate::has_quorum(const std::map<MemberId, bool>& answers, bool is_promise_durable) const {
+bool Candidate::has_quorum(const std::map<MemberId, bool>& answers, bool has_own_vote) const {
   return context_.log.get_head().membership.has_quorum([&](const Member& member) {
-    return member == context_.self ? is_promise_durable : is_granted(answers, member.id);
+    return member == context_.self ? has_own_vote : is_granted(answers, member.id);
   });
 }
 

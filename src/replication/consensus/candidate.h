@@ -35,15 +35,15 @@ class Candidate {
   void request_votes(Term term);
   void handle_vote_reply(const VoteReply& reply);
 
-  // The member's own vote counts only once `is_promise_durable`.
-  bool has_won(bool is_promise_durable) const;
+  // The member's own vote counts only once its promise is durable.
+  bool has_won() const;
   std::vector<HeldRequest> take_held_requests();
   // Refuses the held requests, and names `hint` as the member to ask next.
   void end_attempt(Member hint, Term term = 0);
 
  private:
   void send_vote_requests(bool is_confirmation);
-  bool has_quorum(const std::map<MemberId, bool>& answers, bool is_promise_durable) const;
+  bool has_quorum(const std::map<MemberId, bool>& answers, bool has_own_vote) const;
   void start_timeout(Duration timeout);
   void record_late_answer();
   void release_requests_soon();

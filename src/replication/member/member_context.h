@@ -4,6 +4,7 @@
 
 #include "replication/member/node_context.h"
 #include "replication/member/partial_copies.h"
+#include "replication/member/promise_store.h"
 #include "replication/member/replica_log.h"
 
 namespace steadydisk {
@@ -17,6 +18,7 @@ struct MemberContext {
   UnrepairedBlocks unrepaired;
   ReplicaLog log;
   PartialCopies partial_copies;
+  PromiseStore promises{node.store, stored, [this] { on_change(); }};
   const GroupId group_id;
   const Member self;
   // The primary or candidate of the promised term, if known.
@@ -31,7 +33,7 @@ struct MemberContext {
     modify(metadata);
     stored.set_metadata(std::move(metadata));
   }
-  Term get_promised_term() const { return get_metadata().promised_term; }
+  Term get_promised_term() const { return promises.get_promised_term(); }
 
   PeerHeader make_header(MemberId receiver_id) const { return {group_id, receiver_id, self}; }
   // The voters of the newest membership, without this member.

@@ -54,7 +54,7 @@ void Spare::compare_with_record(StoreMark recorded_mark) {
 
 void Spare::handle_message(ChannelId channel, SpareAppend&& request) {
   release_entries(request.commit_position, request.voters);
-  promise_term(request.term);
+  promises_.promise_term(request.term);
   HedgeReply reply{.header = make_header(request.header.sender.id),
                    .term = get_promised_term(),
                    .status = HedgeReply::Status::kDurable};
@@ -84,7 +84,7 @@ void Spare::handle_message(ChannelId channel, SpareAppend&& request) {
 }
 
 void Spare::handle_message(ChannelId channel, const SealRequest& request) {
-  promise_term(request.term);
+  promises_.promise_term(request.term);
   const SealReply reply{make_header(request.header.sender.id),
                         request.nonce,
                         request.term,
@@ -206,14 +206,6 @@ LogPosition Spare::find_readable_position() const {
 bool Spare::may_be_torn(const LogEntry& entry) const {
   return !entry.is_readable() &&
          node_.store.may_be_torn(stored_.get_member_id(), entry.position.index);
-}
-
-void Spare::promise_term(Term term) {
-  if (term > get_promised_term()) {
-    ReplicaMetadata metadata = stored_.get_metadata();
-    metadata.promised_term = term;
-    stored_.set_metadata(std::move(metadata));
-  }
 }
 
 void Spare::release_entries(LogPosition commit_position, const std::vector<Member>& voters) {

@@ -4,6 +4,7 @@
 
 #include "replication/member/node_context.h"
 #include "replication/member/partial_copies.h"
+#include "replication/member/promise_store.h"
 
 namespace steadydisk {
 
@@ -19,7 +20,7 @@ class Spare {
   ~Spare() { node_.spare_log_bytes -= log_bytes_; }
 
   GroupId get_group_id() const { return stored_.get_group_id(); }
-  Term get_promised_term() const { return stored_.get_metadata().promised_term; }
+  Term get_promised_term() const { return promises_.get_promised_term(); }
   SpareIntegrity get_integrity() const;
 
   // Call once after a restart, with the manager's record of the store.
@@ -55,7 +56,6 @@ class Spare {
   LogPosition find_readable_position() const;
   bool may_be_torn(const LogEntry& entry) const;
 
-  void promise_term(Term term);
   void release_entries(LogPosition commit_position, const std::vector<Member>& voters);
   // Returns true if each entry through `entry` has committed, or is in the log and readable.
   bool store_entry(LogPosition previous, LogEntry entry);
@@ -65,6 +65,7 @@ class Spare {
 
   NodeContext& node_;
   StoredReplica& stored_;
+  PromiseStore promises_{node_.store, stored_, /*on_durable=*/[] {}};
   PartialCopies partial_copies_{node_, stored_, /*on_saved=*/[] {}};
   size_t log_bytes_ = 0;    // This spare's part of NodeContext::spare_log_bytes.
   bool is_sealed_ = false;  // A SealRequest has arrived since the log was last empty.
