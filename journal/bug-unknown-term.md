@@ -27,7 +27,8 @@ The mark is a stored field of version 4. Before `upgrade finalize`, only rule 3 
 I first expected the manager to need no change. An independent tester (a model) saw that three hosts leave no node for the successor. The manager would
 also have reinstated the member, which has more data than its successor. So the member reports its mark, and can be replaced on its own node.
 
-`TermHistoryTest` covers the three rules, and `UnverifiedHistoryTest` the replacement. No model covers a divergence.
+`TermHistoryTest` covers the three rules, and `UnverifiedHistoryTest` the replacement. `model/unknown_term.pml` starts from every
+divergence of up to three entries. It finds no read of a dropped write in 222,264 states, and one for each removed rule.
 
 ## Options
 
