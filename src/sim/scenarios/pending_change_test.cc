@@ -188,9 +188,11 @@ TEST_F(PendingChangeTest, FinishFailsWhileTheNextMigrationWaitsAndAfterItsTimeou
 
 TEST_F(PendingChangeTest, TimeoutOfAMigrationDoesNotCancelItsRepetition) {
   std::optional<bool> has_started;
+  uint64_t migration_id = 0;
   set_nodes_paused(true);
   ASSERT_FALSE(run_waiting_request(kMigration, [&] {
     world.run_for(5s);
+    migration_id = get_record().migration().id();
     proto::AdminRequest request;
     ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(kMigration, &request));
     cluster.send_admin_request(request, [&](const auto& reply) { has_started = !!reply; });
@@ -199,6 +201,7 @@ TEST_F(PendingChangeTest, TimeoutOfAMigrationDoesNotCancelItsRepetition) {
   set_nodes_paused(false);
   ASSERT_TRUE(world.run_until([&] { return has_started.has_value(); }, 60s));
   EXPECT_EQ(has_started, true);
+  EXPECT_EQ(get_record().migration().id(), migration_id);
 }
 
 TEST_F(PendingChangeTest, EarlierAbortDoesNotCountForAMigrationThatAFenceHasEnded) {
@@ -212,7 +215,9 @@ TEST_F(PendingChangeTest, EarlierAbortDoesNotCountForAMigrationThatAFenceHasEnde
 TEST_F(PendingChangeTest, MigrationThatHasNotStartedHidesNoLateAbort) {
   ASSERT_TRUE(execute_request(kMigration));
   ASSERT_NO_FATAL_FAILURE(fence_destination_after_its_write());
+  world.run_for(30s);  // The destination then counts as down.
   ASSERT_FALSE(execute_request(kMigration));
+  ASSERT_EQ(get_record().migration().outcome(), proto::MigrationRecord::CANCELLED);
   EXPECT_FALSE(execute_request(kAbort));
 }
 
