@@ -55,7 +55,8 @@ void MetricsServer::handle_data(Scrape& scrape, std::span<const std::byte> bytes
     send_response(scrape, "431 Request Header Fields Too Large", {});
   } else if (scrape.request.find("\r\n\r\n") == std::string::npos) {
     return;
-  } else if (!scrape.request.starts_with("GET /metrics ")) {
+  } else if (!scrape.request.starts_with("GET /metrics ") &&
+             !scrape.request.starts_with("GET /metrics?")) {
     send_response(scrape, "404 Not Found", {});
   } else {
     scrape.state = Scrape::State::kWaiting;

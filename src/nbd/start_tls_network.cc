@@ -29,6 +29,7 @@ class StartTlsConnection final : public Connection {
   }
   void send(std::span<const std::byte> bytes) override { transport_->send(bytes); }
   void send(Buffer buffer) override { transport_->send(std::move(buffer)); }
+  void send_at_once(std::span<const std::byte> bytes) override { transport_->send_at_once(bytes); }
   size_t get_queued_bytes() const override { return transport_->get_queued_bytes(); }
   void set_receiving_paused(bool is_paused) override {
     transport_->set_receiving_paused(is_paused);
@@ -81,19 +82,27 @@ class StartTlsConnection final : public Connection {
   }
 
   bool answer_option() {
-    if (option_ == Option::kExportName || option_ == Option::kAbort) {
+    if (option_ == Option::kExportName) {
       return false;
     }
-    if (option_ == Option::kStartTls && expected_size_ == 0) {
+    if (option_ == Option::kAbort) {
+      transport_->send_at_once(encode_option_reply(option_, OptionReply::kAck).get_bytes());
+      return false;
+    }
+    if (option_ != Option::kStartTls) {
+      refuse_option(OptionReply::kTlsRequired, "this listener requires TLS");
+    } else if (expected_size_ != 0) {
+      refuse_option(OptionReply::kInvalid, "the option takes no data");
+    } else {
       transport_->send(encode_option_reply(option_, OptionReply::kAck).get_bytes());
       state_ = State::kTls;
-    } else {
-      transport_->send(
-          encode_option_error(option_, OptionReply::kTlsRequired, "this listener requires TLS")
-              .get_bytes());
-      expect_input(State::kOptionHeader, kOptionHeaderSize);
     }
     return true;
+  }
+
+  void refuse_option(OptionReply type, std::string_view message) {
+    transport_->send(encode_option_error(option_, type, message).get_bytes());
+    expect_input(State::kOptionHeader, kOptionHeaderSize);
   }
 
   void expect_input(State state, size_t size) {

@@ -174,4 +174,10 @@ Result<> Session::encrypt_record(std::span<const std::byte> plaintext) {
   return {};
 }
 
+void Session::send_close_notify() {
+  if (SSL_shutdown(ssl_.get()) < 0) {
+    ERR_clear_error();
+  }
+}
+
 }  // namespace steadydisk::tls

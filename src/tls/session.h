@@ -35,6 +35,8 @@ class Session {
   Result<size_t> decrypt_record(std::span<const std::byte>& input,
                                 std::span<std::byte, kMaxRecordBytes> plaintext);
   Result<> encrypt_record(std::span<const std::byte> plaintext);
+  // Outputs the close_notify alert.
+  void send_close_notify();
 
  private:
   static const BIO_METHOD* get_bio_method();

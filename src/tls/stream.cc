@@ -294,6 +294,13 @@ void Stream::close_with_error(Error error) {  // NOLINT(performance-unnecessary-
   }
 }
 
+void Stream::send_close_notify() {
+  if (state_ == State::kOpen && get_queued_bytes() == 0) {
+    is_last_record_ = true;
+    session_->send_close_notify();
+  }
+}
+
 void Stream::close_silently() {
   state_ = State::kClosed;
   timer_.cancel();

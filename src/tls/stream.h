@@ -52,6 +52,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
   }
   const PeerIdentity& get_peer() const { return session_->get_peer(); }
 
+  // Sends close_notify, unless bytes are queued: the close then truncates the stream.
+  void send_close_notify();
   // No handler is called afterwards.
   void close_silently();
   void close_if_revoked();

@@ -22,7 +22,10 @@ bool is_unix_address(const std::string& address) { return address.starts_with("u
 class TlsConnection final : public Connection {
  public:
   explicit TlsConnection(std::shared_ptr<tls::Stream> stream) : stream_(std::move(stream)) {}
-  ~TlsConnection() override { stream_->close_silently(); }
+  ~TlsConnection() override {
+    stream_->send_close_notify();
+    stream_->close_silently();
+  }
 
   void start(Handlers handlers) override { stream_->start(std::move(handlers)); }
   void send(std::span<const std::byte> bytes) override { stream_->send_bytes(bytes); }

@@ -37,7 +37,7 @@ def start_prometheus(secure):
         "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
         "rule_files": [str(MONITORING / "alerts.yml")],
         "scrape_configs": [{
-            "job_name": "steadydisk", "scheme": "https",
+            "job_name": "steadydisk", "scheme": "https", "params": {"ignored": ["value"]},
             "tls_config": {"ca_file": f"{credential}/ca-cert.pem",
                            "cert_file": f"{credential}/cert.pem",
                            "key_file": f"{credential}/key.pem"},

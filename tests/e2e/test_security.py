@@ -16,7 +16,7 @@ import pytest
 from conftest import manage_cluster
 from support.cluster import (
     MIB, TIMEOUT_SECONDS, assert_failure, run_program, run_steadydisk, wait_until)
-from support.tls import TlsCluster, send_nbd_option
+from support.tls import NBD_OPT_STARTTLS, NBD_OPTION_MAGIC, TlsCluster, send_nbd_option
 
 ROLES = ["admin", "read-only", "manager", "node", "gateway", "nbd-client"]
 PERMITTED_ROLES = {
@@ -194,6 +194,25 @@ def test_nbd_client_sees_only_its_volume(shared):
                                check=False), "permission denied")
     with shared.connect_socket("nbd") as connection:
         assert send_nbd_option(connection, 3) == 0x80000005  # LIST gets ERR_TLS_REQD.
+
+
+@pytest.mark.parametrize("option, payload, expected_reply", [
+    pytest.param(2, b"", 1, id="ABORT gets ACK"),
+    pytest.param(NBD_OPT_STARTTLS, b"x", 0x80000003, id="STARTTLS with data gets ERR_INVALID")])
+def test_plaintext_nbd_option_gets_its_reply(shared, option, payload, expected_reply):
+    with shared.connect_socket("nbd") as connection:
+        assert send_nbd_option(connection, option, payload) == expected_reply
+
+
+def test_nbd_disconnect_ends_the_tls_session(shared):
+    name = "disconnected"
+    shared.cluster.create_attached_volume(name, MIB, TCP_GATEWAY)
+    with shared.connect_tls("nbd", shared.issue_credential("nbd-client", name)) as connection:
+        connection.sendall(struct.pack(">QII", NBD_OPTION_MAGIC, 1, len(name)) + name.encode())
+        assert len(connection.recv(1024)) == 134  # The reply to EXPORT_NAME.
+        connection.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 2, 0, 0, 0))  # DISC.
+        assert socket.socket.recv(connection, 1, socket.MSG_PEEK), "no close_notify precedes FIN"
+        assert connection.recv(1) == b""
 
 
 def test_first_write_over_tcp_closes_the_older_connection(shared):

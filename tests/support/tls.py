@@ -34,10 +34,10 @@ def receive_exactly(connection: socket.socket, size: int) -> bytes:
     return data
 
 
-def send_nbd_option(connection: socket.socket, option: int) -> int:
+def send_nbd_option(connection: socket.socket, option: int, payload: bytes = b"") -> int:
     """Begins the plaintext negotiation, and returns the type of the reply to `option`."""
     receive_exactly(connection, 18)
-    connection.sendall(struct.pack(">IQII", 1, NBD_OPTION_MAGIC, option, 0))
+    connection.sendall(struct.pack(">IQII", 1, NBD_OPTION_MAGIC, option, len(payload)) + payload)
     return int(struct.unpack(">QIII", receive_exactly(connection, 20))[2])
 
 
