@@ -54,9 +54,9 @@ The manager saved marks every 3 s, so an image from just before a volume's creat
 `WrongDiskTest`, `RestartPolicyTest` and `model/former_disk.pml`. The model has two disks for each node, and fails without the wait of rule 2 or the list of rule 3.
 I expected it to need rule 4 too, but that takes a third image.
 
-Two cases of `WrongDiskTest` also pass without the code that they are meant to check: `RightDisksServeNoOlderDataOnceTheOldImagesHaveVoted` without the
-list, and `VolumeStaysAttachedIfItsManagerAndGatewayRestartBesideOldImages` without the early save of the mark. So only the model checks the list, and
-no test confirms the early save.
+`RightDisksServeNoOlderDataOnceTheOldImagesHaveVoted` also passes without the list, so only the model checks that.
+`VolumeStaysAttachedIfAllItsNodesStartOnOldImages` fails without the early save of the mark. The case with two old images and a silent third node
+does not, because a second rule covers it: while a node is silent, all three voters must lack the group. It fails once both are removed.
 
 ## Options
 

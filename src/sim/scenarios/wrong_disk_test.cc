@@ -82,6 +82,33 @@ TEST_F(WrongDiskTest, VolumeStaysAttachedIfItsManagerAndGatewayRestartBesideOldI
             "gateway0");
 }
 
+// No node is silent here, so only the recorded rollbacks tell this from the volume's deletion.
+TEST_F(WrongDiskTest, VolumeStaysAttachedIfAllItsNodesStartOnOldImages) {
+  restart_nodes();
+  std::vector<SimulatedDisk::Image> old_images;
+  for (const auto& node : cluster.get_nodes()) {
+    old_images.push_back(node->get_disk().get_image());
+  }
+  ASSERT_TRUE(execute_request("create_volumes { names: 'new' size_bytes: 4194304 }"));
+  ASSERT_TRUE(execute_request("attach_volumes { names: 'new' gateway: 'gateway0' }"));
+  ManagerHost& manager = *cluster.get_managers().front();
+  volume.reset();
+  manager.crash(CrashKind::kKill);
+  get_gateway(0).crash(CrashKind::kKill);
+  for (size_t index = 0; index < old_images.size(); ++index) {
+    NodeHost& node = *cluster.get_nodes()[index];
+    node.crash(CrashKind::kPowerLoss);
+    node.get_disk().restore_image(old_images[index]);
+    node.set_damaged(true);
+    node.start();
+  }
+  manager.start();
+  get_gateway(0).start();
+  world.run_for(30s);
+  EXPECT_EQ(execute_request("list_volumes { name: 'new' }").value().volumes(0).gateway(),
+            "gateway0");
+}
+
 TEST_F(WrongDiskTest, VolumeStaysAttachedIfItsOnlyCopyStartsLate) {
   const Images old_images = restart_nodes();
   ASSERT_TRUE(execute_request("create_volumes { names: 'new' size_bytes: 4194304 }"));
