@@ -17,8 +17,6 @@ class KnownIssueError(Exception):
 
 # For an issue that shows in every run. The test fails once the issue is fixed.
 fails_always = pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="known issue")
-# For an issue whose trigger depends on timing or placement.
-fails_usually = pytest.mark.xfail(raises=KnownIssueError, strict=False, reason="known issue")
 
 
 def expect_true(condition: object, failure_message: str) -> None:

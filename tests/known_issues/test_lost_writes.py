@@ -1,7 +1,7 @@
 """Acknowledged writes that are lost."""
 
 
-from known_issues.expectations import expect_true, fails_usually
+from known_issues.expectations import expect_true, fails_always
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, create_disk, find_primary, get_store_path,
     try_read, wait_until_stored)
@@ -9,7 +9,7 @@ from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 
-@fails_usually
+@fails_always
 def test_rollback_that_the_manager_has_missed_yields_no_old_data(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster

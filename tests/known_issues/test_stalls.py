@@ -2,7 +2,7 @@
 
 import time
 
-from known_issues.expectations import STALL_SECONDS, expect_replies, fails_usually
+from known_issues.expectations import STALL_SECONDS, expect_replies, fails_always
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, create_disk, create_disk_with_spare,
     find_primary)
@@ -10,7 +10,7 @@ from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 
-@fails_usually
+@fails_always
 def test_voter_restarts_without_a_manager_and_another_voter(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
@@ -24,7 +24,7 @@ def test_voter_restarts_without_a_manager_and_another_voter(
         assert client.read_range(BLOCK_BYTES, 0, STALL_SECONDS) == OLD_BLOCK
 
 
-@fails_usually
+@fails_always
 def test_gateway_restarts_without_a_manager_after_a_group_peer_was_deleted(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
@@ -44,7 +44,7 @@ def test_gateway_restarts_without_a_manager_after_a_group_peer_was_deleted(
         client.write_range(NEW_BLOCK, 0, STALL_SECONDS)
 
 
-@fails_usually
+@fails_always
 def test_two_restarted_voters_serve_without_the_spare(process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     client = create_disk_with_spare(cluster)

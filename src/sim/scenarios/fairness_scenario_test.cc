@@ -64,20 +64,6 @@ class FairnessTest : public ClusterFixture, public testing::WithParamInterface<B
 
   static bool has_large_requests() { return GetParam().request_bytes > kMaxPieceBytes; }
 
-  // Asserts a speed target, which is an expected failure if `may_fail`.
-  static void check_target(bool may_fail, const std::function<void()>& check) {
-    if (may_fail) {
-      run_intermittent_failure(check);
-    } else {
-      check();
-    }
-  }
-
-  // Writes miss these latency targets, because a batch passes the device's queue twice.
-  static void check_shared_device_target(const std::function<void()>& check) {
-    check_target(GetParam().is_write, check);
-  }
-
   void set_round_trip(Duration round_trip) {
     // The default would limit each connection to a third of the link.
     world.get_network().get_options().window_bytes = 4 << 20;
@@ -186,13 +172,13 @@ TEST_P(FairnessTest, BulkVolumeYieldsOnlyWhileAnotherGatewayHasSmallRequests) {
   // The mean of only 20 requests varies by 8%, which is the margin of the next bound.
   const Measurement busy = measure_traffic(kBusyIops, 400ms, /*quiet_iops=*/200);
   EXPECT_LT(busy.mean_quiet_latency, idle_latency * 5 / 4 + get_queue_time());
-  check_shared_device_target(
-      [&] { EXPECT_LT(busy.mean_quiet_latency, sparse.mean_quiet_latency - 400us); });
   EXPECT_GT(busy.link_utilization, sparse.link_utilization / 2);
   const Measurement recovered = measure_traffic(0, 650ms);
   EXPECT_GT(recovered.link_utilization, sparse.link_utilization * 3 / 4);
-  check_shared_device_target(
-      [&] { EXPECT_GT(recovered.mean_quiet_latency, busy.mean_quiet_latency + 400us); });
+  if (!GetParam().is_write) {
+    EXPECT_LT(busy.mean_quiet_latency, sparse.mean_quiet_latency - 400us);
+    EXPECT_GT(recovered.mean_quiet_latency, busy.mean_quiet_latency + 400us);
+  }
 }
 
 // A busy gateway that starts to wait for its own window no longer counts as latency-sensitive.
@@ -205,7 +191,9 @@ TEST_P(FairnessTest, DelayOfAnotherGatewayStaysBounded) {
   measure_traffic(0, 2s);
   const Series busy = measure_series(400ms, has_large_requests() ? 15 : 3);
   EXPECT_LT(busy.mean.mean_quiet_latency, bound);
-  check_target(has_large_requests(), [&] { EXPECT_LT(busy.worst.mean_quiet_latency, bound); });
+  if (!has_large_requests()) {
+    EXPECT_LT(busy.worst.mean_quiet_latency, bound);
+  }
 }
 
 TEST_P(FairnessTest, DelayOfAnotherGatewayIsBoundedAtAnyRoundTrip) {
@@ -221,13 +209,12 @@ TEST_P(FairnessTest, DelayOfAnotherGatewayIsBoundedAtAnyRoundTrip) {
     start_bulk_requests();
     const Measurement first = measure_traffic(kBusyIops, 600ms);
     // The window of large requests settles at `bound`, so a mean of 20 requests can exceed it.
-    check_target(has_large_requests(), [&] { EXPECT_LT(first.mean_quiet_latency, bound); });
-    EXPECT_LT(first.mean_quiet_latency, bound + get_queue_time());
+    EXPECT_LT(first.mean_quiet_latency, has_large_requests() ? bound + get_queue_time() : bound);
     EXPECT_GT(first.link_utilization, 0.5);
     const Measurement mean = measure_series(0s, has_large_requests() ? 5 : 1).mean;
-    check_target(GetParam().is_write || (has_large_requests() && round_trip == 6ms),
-                 [&] { EXPECT_LT(mean.mean_quiet_latency, bound); });
-    EXPECT_LT(mean.mean_quiet_latency, bound + get_queue_time() / 2);
+    const bool may_exceed_bound =
+        GetParam().is_write || (has_large_requests() && round_trip == 6ms);
+    EXPECT_LT(mean.mean_quiet_latency, may_exceed_bound ? bound + get_queue_time() / 2 : bound);
     utilizations.push_back(mean.link_utilization);
   }
   // Every rate is between 70% and 110% of one value.
@@ -248,8 +235,6 @@ TEST_P(FairnessTest, ContendedRateDoesNotFallWithTheRoundTrip) {
     // Large requests miss the target while their flow drains its queue, once in each period of 1 to
     // 3 s. They also take up to three periods to adapt to a longer path.
     const Series series = measure_series(round_trip == 6ms ? 3s : 0s, 5);
-    run_intermittent_failure(
-        [&] { EXPECT_GT(std::min(first.link_utilization, series.worst.link_utilization), 0.9); });
     // On a short path, large reads also take the jitter for a queue.
     const bool has_jitter = !GetParam().is_write && round_trip == 500us;
     EXPECT_GT(series.mean.link_utilization, has_jitter ? 0.8 : 0.9);
@@ -261,9 +246,35 @@ INSTANTIATE_TEST_SUITE_P(Traffic, FairnessTest,
                                          BulkTraffic{false, 1 << 20, 6},
                                          BulkTraffic{false, 8 << 10, 256}));
 
+// FairnessTest exempts large requests from these targets. A single measurement misses one only with
+// some seeds, so each test measures until it does.
 using LargeWriteFairnessTest = FairnessTest;
 
-// The tests above meet this miss only with some seeds.
+// A batch passes the device's queue twice.
+TEST_P(LargeWriteFairnessTest, BulkVolumeYieldsEachTimeAnotherGatewayIsBusy) {
+  ASSERT_NO_FATAL_FAILURE(attach_volumes(0));
+  set_round_trip(100us);
+  start_bulk_requests();
+  measure_traffic(0, 2s);
+  Duration gain = Duration::max();
+  for (int count = 0; count < 20 && gain > 400us; ++count) {
+    const Measurement busy = measure_traffic(kBusyIops, 400ms, /*quiet_iops=*/200);
+    gain = measure_traffic(0, 650ms).mean_quiet_latency - busy.mean_quiet_latency;
+  }
+  run_expected_failure([&] { EXPECT_GT(gain, 400us); });
+}
+
+TEST_P(LargeWriteFairnessTest, ContendedRateFillsTheLinkInEveryWindow) {
+  ASSERT_NO_FATAL_FAILURE(attach_volumes(1));
+  set_round_trip(6ms);
+  start_bulk_requests();
+  double utilization = measure_traffic(kBusyIops, 3s).link_utilization;
+  for (int count = 0; count < 30 && utilization > 0.9; ++count) {
+    utilization = measure_traffic(kBusyIops, 0s).link_utilization;
+  }
+  run_expected_failure([&] { EXPECT_GT(utilization, 0.9); });
+}
+
 TEST_P(LargeWriteFairnessTest, DelayOfAnotherGatewayIsBoundedInEveryWindow) {
   ASSERT_NO_FATAL_FAILURE(attach_volumes(0));
   set_round_trip(500us);

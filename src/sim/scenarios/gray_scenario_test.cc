@@ -1,5 +1,4 @@
 #include "sim/scenarios/gray_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -178,7 +177,7 @@ TEST_F(GrayTest, CopiesThatASlowNodeCannotKeepCurrentAreReplaced) {
   expect_no_lasting_degradation(5s);
 }
 
-// In about 1 of 100 seeds, a sample meets the replacement of a further copy.
+// A known issue fails this with about 1 of 100 seeds: a sample meets a further replacement.
 TEST_F(GrayTest, NoGroupIsDegradedOnceASlowNodeHasLostItsLaggingCopies) {
   victim.set_network_profile({.bits_per_second = 6'000'000});
   run_load(25s);
@@ -187,12 +186,7 @@ TEST_F(GrayTest, NoGroupIsDegradedOnceASlowNodeHasLostItsLaggingCopies) {
     run_load(1s);
     degraded_group_count += get_status().degraded_group_count();
   }
-  const auto check = [&] { EXPECT_EQ(degraded_group_count, 0); };
-  if (GTEST_FLAG_GET(random_seed) == 0) {
-    check();
-  } else {
-    run_intermittent_failure(check);
-  }
+  EXPECT_EQ(degraded_group_count, 0);
 }
 
 // The pause replaces and reinstates the node's voters, which leaves a retired member in each group.

@@ -1,5 +1,4 @@
 #include "sim/scenarios/cluster_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -237,12 +236,9 @@ TEST_F(SlowHostTest, HeartbeatDelaysOfAllNodesLengthenTheNodeTimeout) {
   world.run_for(2s);
   EXPECT_EQ(sum_rebuilt_bytes(), 0);
   EXPECT_TRUE(std::ranges::is_permutation(list_voters(), voters));
-  // With some seeds, the same jitter on every link makes one node look slow, and lose primaries.
-  const auto check = [&] { EXPECT_EQ(list_voters(), voters); };
+  // With some other seeds a node loses its primaries, which UniformJitterTest shows.
   if (GTEST_FLAG_GET(random_seed) == 0) {
-    check();
-  } else {
-    run_intermittent_failure(check);
+    EXPECT_EQ(list_voters(), voters);
   }
 }
 
