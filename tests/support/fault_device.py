@@ -72,3 +72,10 @@ class FaultDevice:
     def discard_unflushed_writes(self, blocks: range) -> int:
         """Reverts `blocks` to their durable contents, and returns how many were unflushed."""
         return int(self.call_server("discard_unflushed_writes", blocks.start, blocks.stop))
+
+    def tear_unflushed_writes(self, seed: float, garbles_sector: bool = False) -> int:
+        """Reverts random unflushed sectors, and returns how many blocks were unflushed.
+
+        With `garbles_sector`, one unflushed sector gets neither its old nor its new contents.
+        """
+        return int(self.call_server("tear_unflushed_writes", seed, garbles_sector))

@@ -11,6 +11,7 @@ import errno
 import json
 import mmap
 import os
+import random
 import select
 import struct
 import sys
@@ -18,6 +19,7 @@ import time
 from typing import Optional
 
 BLOCK_BYTES = 4096
+SECTOR_BYTES = 512
 MAX_WRITE_BYTES = 1 << 20
 # From <linux/fuse.h> and <sys/mount.h>.
 FORGET, GETATTR, OPEN, READ, WRITE, STATFS, RELEASE, FSYNC, FLUSH, INIT, INTERRUPT = (
@@ -100,6 +102,22 @@ class FaultServer:
             self.image[block * BLOCK_BYTES:(block + 1) * BLOCK_BYTES] = (
                 self.dirty_blocks.pop(block).durable_contents)
         return len(blocks)
+
+    def tear_unflushed_writes(self, seed: float, garbles_sector: bool) -> int:
+        generator = random.Random(seed)
+        loss_probability = generator.choice((0, 0.01, 0.1, 0.5, 1))
+        unit_bytes = generator.choice((SECTOR_BYTES, BLOCK_BYTES))
+        dirty_blocks, self.dirty_blocks = self.dirty_blocks, {}
+        for block, state in dirty_blocks.items():
+            for start in range(0, BLOCK_BYTES, unit_bytes):
+                if generator.random() < loss_probability:
+                    self.image.seek(block * BLOCK_BYTES + start)
+                    self.image.write(state.durable_contents[start:start + unit_bytes])
+        if garbles_sector and dirty_blocks:
+            self.image.seek(generator.choice(list(dirty_blocks)) * BLOCK_BYTES
+                            + generator.randrange(0, BLOCK_BYTES, SECTOR_BYTES))
+            self.image.write(generator.randbytes(SECTOR_BYTES))
+        return len(dirty_blocks)
 
     def send_reply(self, request_id: int, payload: bytes = b"", error_number: int = 0) -> None:
         with contextlib.suppress(FileNotFoundError):  # The kernel has abandoned the request.
