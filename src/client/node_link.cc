@@ -139,6 +139,11 @@ void NodeLink::handle_message(Message&& message) {
     if constexpr (std::same_as<Body, Pong>) {
       pool_.contention_.record_node_report(body.sensitive_request_rate, now);
     }
+    if constexpr (std::same_as<Body, Echo>) {
+      if (pool_.on_echo) {
+        pool_.on_echo(body.token);
+      }
+    }
     if constexpr (std::same_as<Body, ControlFrame>) {
       record_directory_digest(message);
     } else if constexpr (requires { body.token; }) {

@@ -24,6 +24,7 @@ class NodeLink {
   void set_down(bool is_down);
   NodeHealth poll_health();
   void send_keepalive();
+  void send_echo(const Echo& echo) { dialer_.send(echo); }
 
  private:
   friend class Exchange;

@@ -41,6 +41,8 @@ void NodePool::send_keepalive(NodeId node_id) {
   links_.contains(node_id) ? get_link(node_id).send_keepalive() : on_keepalive_reply(node_id);
 }
 
+void NodePool::send_echo(NodeId node_id, const Echo& echo) { get_link(node_id).send_echo(echo); }
+
 NodeLink& NodePool::get_link(NodeId node_id) {
   std::unique_ptr<NodeLink>& link = links_[node_id];
   if (link == nullptr) {

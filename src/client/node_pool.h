@@ -52,6 +52,9 @@ class NodePool {
   // A ping whose late reply makes no node suspect. An unused node counts as replying at once.
   void send_keepalive(NodeId node_id);
   Callback<NodeId> on_keepalive_reply;
+  // Opens the connection if necessary. The reply is no latency sample if its token is no past time.
+  void send_echo(NodeId node_id, const Echo& echo);
+  Callback<uint64_t> on_echo;  // Optional. It receives the token of each returned Echo.
 
   // Timeouts grow with the typical latency of commits, because a takeover only adds to an overload.
   void record_commit_latency(Duration latency) {

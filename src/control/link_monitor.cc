@@ -40,6 +40,11 @@ void LinkMonitor::run_tick() {
   }
 }
 
+Duration LinkMonitor::get_detection_delay(size_t node_count) {
+  const auto round_tick_count = static_cast<Tick>(node_count / kNodesPerTick + 1);
+  return kPingInterval + round_tick_count * kTickInterval + kPingTimeout;
+}
+
 proto::LinkReport LinkMonitor::make_report() const {
   proto::LinkReport report;
   for (const auto& [node_id, start_tick] : silence_start_ticks_) {

@@ -20,6 +20,8 @@ class LinkMonitor {
   void set_monitored(NodeId node_id, bool is_monitored);
   void record_reply(NodeId node_id) { silence_start_ticks_.erase(node_id); }
   proto::LinkReport make_report() const;
+  // The longest time from the failure of a link until make_report() lists its node as silent.
+  static Duration get_detection_delay(size_t node_count);
 
  private:
   using Tick = int64_t;

@@ -9,6 +9,7 @@
 #include "control/alarms.h"
 #include "control/health_report.h"
 #include "control/link_monitor.h"
+#include "control/link_probe_table.h"
 #include "control/manager_link.h"
 #include "discovery/discovery_link.h"
 #include "discovery/identity_announcer.h"
@@ -135,6 +136,11 @@ class ManagedGateway final : public Gateway {
     context_ = std::make_unique<GatewayContext>(runtime_, cluster_id, metrics_);
     context_->on_change = [this] { schedule_advance(); };
     context_->pool.on_keepalive_reply = [this](NodeId id) { link_monitor_.record_reply(id); };
+    context_->pool.on_echo = [this](uint64_t token) {
+      if (link_probes_.record_echo(token)) {
+        schedule_advance();
+      }
+    };
     context_->checks_snapshot_names = true;
     exports_ = std::make_unique<ExportTable>(*context_, [this] {
       client_recovery_.record_change();
@@ -220,6 +226,10 @@ class ManagedGateway final : public Gateway {
     } else if (message.has_health_notice()) {
       const auto& node_ids = message.health_notice().slow_node_ids();
       context_->pool.set_slow_nodes({node_ids.begin(), node_ids.end()}, kHealthNoticeLifetime);
+    } else if (message.has_link_probe_request()) {
+      for (const proto::LinkProbe& probe : message.link_probe_request().probes()) {
+        context_->pool.send_echo(probe.node_id(), link_probes_.start_probe(probe));
+      }
     } else if (message.has_directory_update()) {
       update_directory(message.directory_update().nodes());
     } else if (message.has_assignment_update()) {
@@ -525,6 +535,7 @@ class ManagedGateway final : public Gateway {
     exports_->describe_attachments(heartbeat);
     heartbeat.set_name_check_id(requested_name_check_id_);
     heartbeat.set_is_starting(!announcer_);
+    link_probes_.take_answers(*heartbeat.mutable_answered_probes());
     // A duplicate process must not replace the manager's copy.
     if (announcer_ && std::exchange(are_clients_due_, false)) {
       *heartbeat.mutable_clients() = client_recovery_.make_copy(exports_->get_clients());
@@ -576,6 +587,7 @@ class ManagedGateway final : public Gateway {
   std::optional<GroupSearch> group_search_;
   LinkMonitor link_monitor_{runtime_.loop,
                             [this](NodeId id) { context_->pool.send_keepalive(id); }};
+  LinkProbeTable link_probes_;
   bool is_advance_scheduled_ = false;
   std::shared_ptr<void> version_subscription_;
 

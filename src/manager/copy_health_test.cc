@@ -144,6 +144,21 @@ TEST_P(NodeFaultTest, RebuiltCopyIsEvictedForTheGuestsAndTheOriginalVotesAfterTh
 INSTANTIATE_TEST_SUITE_P(Faults, NodeFaultTest, testing::Values("device", "unreachable"),
                          [](const auto& parameter) { return parameter.param; });
 
+TEST_F(CopyHealthTest, EvictionNeedsTheLinkBetweenTheOtherVoters) {
+  start_cluster(3);
+  ASSERT_EQ(get_failure("create_volumes { names: 'v' size_bytes: 4194304 }"), "");
+  add_node();
+  kill_node(0);
+  world_.run_for(20s);
+  hosts_[1].store.ignores_ping_requests = true;
+  set_group_sizes(FakeStore().capacity_bytes / 1000 * 947);
+  world_.run_for(15s);
+  EXPECT_EQ(hosts_[3].store.replicas.size(), 1);
+  hosts_[1].store.ignores_ping_requests = false;
+  world_.run_for(5s);
+  EXPECT_TRUE(hosts_[3].store.replicas.empty());
+}
+
 TEST_F(CopyHealthTest, NodeThatReachesNobodyMakesNoOtherNodeUnreachable) {
   start_cluster(3);
   create_volumes(1);

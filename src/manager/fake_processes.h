@@ -113,10 +113,13 @@ class FakeNode {
     if (message.has_health_notice()) {
       notice_ = message.health_notice();
     }
-    for (const NodeId id : message.node_commands().ping_node_ids()) {
-      if (!store_.ignores_ping_requests && !store_.unreachable_node_ids.contains(id)) {
-        answered_ping_node_ids_.push_back(id);
+    for (const proto::LinkProbe& probe : message.link_probe_request().probes()) {
+      if (!store_.ignores_ping_requests && !store_.unreachable_node_ids.contains(probe.node_id())) {
+        *answers_.add_answered_probes() = probe;
       }
+    }
+    if (message.node_commands().has_report_request()) {
+      answers_.set_report_request_id(message.node_commands().report_request().id());
     }
     store_.fill_deferral_count += message.node_commands().fill_deferrals_size();
     for (const proto::MemberLoss& loss : message.node_commands().losses()) {
@@ -227,9 +230,7 @@ class FakeNode {
     if (store_.pings_only_assigned_peers) {
       heartbeat.mutable_health();  // Only a node that reports gets notices.
     }
-    for (const NodeId id : std::exchange(answered_ping_node_ids_, {})) {
-      heartbeat.add_answered_ping_node_ids(id);
-    }
+    heartbeat.MergeFrom(std::exchange(answers_, {}));
     rebuild_received_bytes_ += store_.rebuild_bytes_per_heartbeat;
     message.mutable_node_heartbeat()->mutable_statistics()->set_rebuild_received_bytes(
         rebuild_received_bytes_);
@@ -276,7 +277,7 @@ class FakeNode {
   proto::RegisterNode registration_;
   uint64_t start_count_ = 0;
   uint64_t rebuild_received_bytes_ = 0;
-  std::vector<NodeId> answered_ping_node_ids_;
+  proto::NodeHeartbeat answers_;  // For the next heartbeat.
   proto::HealthNotice notice_;
   bool is_refused_ = false;
   std::unique_ptr<Listener> listener_;
@@ -327,6 +328,8 @@ class FakeGateway {
       volumes.erase(id);
     }
     revision_ = std::max(revision_, update.revision());
+    *heartbeat.mutable_answered_probes() = message.link_probe_request().probes();
+    heartbeat.mutable_links();
     send_heartbeat();
   }
 

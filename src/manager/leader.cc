@@ -58,10 +58,10 @@ Leader::Leader(Runtime runtime, const ManagerOptions& options, ControlServer& se
       planner_(state_, runtime.get_random("leader")),
       detector_(context_),
       health_monitor_(context_),
-      reconciler_(context_, nodes_, planner_, detector_),
+      reconciler_(context_, nodes_, links_, planner_, detector_),
       copy_balancer_(context_, planner_, reconciler_, detector_),
       primary_balancer_(context_, health_monitor_),
-      admin_({context_, nodes_, planner_}, detector_),
+      admin_({context_, nodes_, links_, planner_}, detector_),
       load_timer_(runtime.loop),
       registration_timer_(runtime.loop) {}
 
@@ -139,6 +139,7 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
       break;
     case proto::ToManager::kGatewayHeartbeat:
       gateways_.handle_heartbeat(id, message.gateway_heartbeat());
+      links_.record_answers(id, message.gateway_heartbeat().answered_probes());
       if (message.gateway_heartbeat().has_health()) {
         health_monitor_.record_report(id, message.gateway_heartbeat().health());
       }
@@ -158,6 +159,7 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
 
 void Leader::handle_node_heartbeat(ConnectionId id, const proto::NodeHeartbeat& heartbeat) {
   nodes_.handle_heartbeat(id, heartbeat);
+  links_.record_answers(id, heartbeat.answered_probes());
   if (const NodeState* node = nodes_.find_node(id)) {
     health_monitor_.record_heartbeat(*node, heartbeat);
     if (const auto evidence = find_mergeable_volume(state_, node->record.id(), heartbeat)) {
@@ -183,6 +185,7 @@ void Leader::handle_close(ConnectionId id) {
     detector_.advance_tick();
   }
   gateways_.handle_close(id);
+  links_.handle_close(id);
 }
 
 // The cluster version precedes the reply to the registration, so a process that joins the cluster

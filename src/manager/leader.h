@@ -56,12 +56,13 @@ class Leader final : public ControlServer::Observer {
   LeaderContext context_;
   NodeRegistry nodes_;
   GatewayRegistry gateways_;
+  LinkChecker links_{context_};
   MembershipPlanner planner_;
   FailureDetector detector_;
   HealthMonitor health_monitor_;
   GroupReconciler reconciler_;
   CopyBalancer copy_balancer_;
-  CopyEvictor copy_evictor_{context_, nodes_, planner_, reconciler_, detector_};
+  CopyEvictor copy_evictor_{context_, nodes_, links_, planner_, reconciler_, detector_};
   SpareBalancer spare_balancer_{context_, planner_, reconciler_, detector_};
   PrimaryBalancer primary_balancer_;
   AdminService admin_;

@@ -144,6 +144,10 @@ ManagerSession::ManagerSession(Parts parts, const NodeOptions& options,
 
 void ManagerSession::report_replica(MemberId member_id) {
   changed_member_ids_.insert(member_id);
+  schedule_reports();
+}
+
+void ManagerSession::schedule_reports() {
   if (heartbeat_timer_.is_pending() && !report_timer_.is_pending()) {
     report_timer_.start(kReportDelay, [this] { send_reports(false); });
   }
@@ -163,12 +167,15 @@ void ManagerSession::relay_heartbeat(const proto::RelayedHeartbeat& heartbeat) {
   }
 }
 
-void ManagerSession::record_pong(NodeId node_id) {
-  answered_ping_node_ids_.insert(pinged_node_ids_.extract(node_id));
+void ManagerSession::record_echo(uint64_t token) {
+  if (link_probes_.record_echo(token)) {
+    schedule_reports();
+  }
 }
 
 void ManagerSession::send_registration() {
   relayed_heartbeats_.clear();
+  report_request_id_ = 0;
   is_registered_ = false;
   connection_lifetime_.reset();
   heartbeat_timer_.cancel();
@@ -212,6 +219,8 @@ void ManagerSession::handle_message(const proto::FromManager& message) {
     handle_registered(message.node_registered());
   } else if (message.has_node_commands() && is_registered_ && failure_.empty()) {
     handle_commands(message.node_commands());
+  } else if (message.has_link_probe_request() && is_registered_ && failure_.empty()) {
+    handle_probe_request(message.link_probe_request());
   } else if (message.has_inventory_request() && failure_.empty()) {
     proto::ToManager reply;
     *reply.mutable_node_inventory() =
@@ -331,9 +340,8 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
   if (commands.space_wait_ms() != 0) {
     parts_.context.space_wait_deadline = parts_.context.get_time() + 1ms * commands.space_wait_ms();
   }
-  for (const NodeId node_id : commands.ping_node_ids()) {
-    pinged_node_ids_.insert(node_id);
-    parts_.transport.send_to_peer(node_id, Ping{.token = node_id});
+  if (commands.has_report_request()) {
+    handle_report_request(commands.report_request());
   }
   for (const proto::FillDeferral& deferral : commands.fill_deferrals()) {
     if (Replica* replica = parts_.replicas.find_replica(deferral.member_id())) {
@@ -359,6 +367,28 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
       replica->record_lost_member(loss.lost_member_id());
     }
   }
+}
+
+// A member's size includes an entry only once that is durable.
+void ManagerSession::handle_report_request(const proto::ReportRequest& request) {
+  parts_.context.store.sync(connection_lifetime_.bind([this, request] {
+    report_request_id_ = request.id();
+    for (const MemberId member_id : request.member_ids()) {
+      if (parts_.replicas.find_replica(member_id) != nullptr) {
+        changed_member_ids_.insert(member_id);
+      }
+    }
+    schedule_reports();
+  }));
+}
+
+void ManagerSession::handle_probe_request(const proto::LinkProbeRequest& request) {
+  parts_.identity.save_to(parts_.context.store);  // An idle store syncs without a device write.
+  parts_.context.store.sync(connection_lifetime_.bind([this, request] {
+    for (const proto::LinkProbe& probe : request.probes()) {
+      parts_.transport.send_to_peer(probe.node_id(), link_probes_.start_probe(probe));
+    }
+  }));
 }
 
 void ManagerSession::handle_directory(const proto::DirectoryUpdate& update) {
@@ -444,6 +474,7 @@ void ManagerSession::refresh_used_bytes() {
 void ManagerSession::send_reports(bool is_full_report) {
   proto::NodeHeartbeat heartbeat;
   heartbeat.set_is_full_report(is_full_report);
+  heartbeat.set_report_request_id(std::exchange(report_request_id_, 0));
   std::set<MemberId> member_ids = std::exchange(changed_member_ids_, {});
   if (is_full_report) {
     member_ids.clear();
@@ -495,9 +526,7 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   for (auto& [sender, relayed] : std::exchange(relayed_heartbeats_, {})) {
     *heartbeat.add_relayed_heartbeats() = std::move(relayed);
   }
-  for (const NodeId node_id : std::exchange(answered_ping_node_ids_, {})) {
-    heartbeat.add_answered_ping_node_ids(node_id);
-  }
+  link_probes_.take_answers(*heartbeat.mutable_answered_probes());
   heartbeat.set_duplicate_location(parts_.announcer.get_duplicate_location());
   *heartbeat.mutable_health() = prober_.make_report();
   heartbeat.set_event_loop_delay_us(

@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "control/link_probe_table.h"
 #include "control/manager_link.h"
 #include "discovery/identity_announcer.h"
 #include "node/node_identity.h"
@@ -37,8 +38,8 @@ class ManagerSession {
   void report_store_failure(const Error& error);
   // Sends `heartbeat` with the node's next one, if it has a manager.
   void relay_heartbeat(const proto::RelayedHeartbeat& heartbeat);
-  // Answers the manager's request to ping `node_id`, if there is one.
-  void record_pong(NodeId node_id);
+  // Reports the LinkProbe with `token` as answered, if there is one.
+  void record_echo(uint64_t token);
 
  private:
   struct ReportedSizes {
@@ -53,6 +54,8 @@ class ManagerSession {
   // Returns false if the process must end instead of reporting.
   bool adopt_node_id();
   void handle_commands(const proto::NodeCommands& commands);
+  void handle_report_request(const proto::ReportRequest& request);
+  void handle_probe_request(const proto::LinkProbeRequest& request);
   void handle_health_notice(const proto::HealthNotice& notice);
   void handle_directory(const proto::DirectoryUpdate& update);
 
@@ -60,6 +63,7 @@ class ManagerSession {
   void run_checks();
   void handle_heartbeat_timer();
   void refresh_used_bytes();
+  void schedule_reports();
   void send_reports(bool is_full_report);
   void send_heartbeat(proto::NodeHeartbeat heartbeat);
 
@@ -77,8 +81,8 @@ class ManagerSession {
   // By gateway name and node id.
   std::map<std::pair<std::string, NodeId>, proto::RelayedHeartbeat> relayed_heartbeats_;
   std::set<MemberId> changed_member_ids_;
-  std::set<NodeId> pinged_node_ids_;
-  std::set<NodeId> answered_ping_node_ids_;  // Until the next heartbeat.
+  LinkProbeTable link_probes_;
+  uint64_t report_request_id_ = 0;  // Until `changed_member_ids_` is reported.
   std::map<MemberId, ReportedSizes> reported_sizes_;
   MemberId next_refreshed_member_id_ = 0;
   uint64_t refresh_pass_count_ = 0;

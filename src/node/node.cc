@@ -37,9 +37,9 @@ struct Node::Services {
                       discovery.handle_message(channel, message);
                     } else if (const auto* pong = std::get_if<Pong>(&message)) {
                       peer_monitor.record_reply(static_cast<NodeId>(pong->token));
-                      if (session) {
-                        session->record_pong(static_cast<NodeId>(pong->token));
-                      }
+                    } else if (const auto* echo = std::get_if<Echo>(&message);
+                               echo != nullptr && channel == 0 && session) {
+                      session->record_echo(echo->token);
                     } else if (memory_monitor.admit_message(channel, message)) {
                       replicas.dispatch_message(channel, std::move(message));
                     }

@@ -90,6 +90,11 @@ void EmulatedNode::handle_command(const proto::FromManager& message) {
     spares_.erase(deletion.member_id());
     report_replica(deletion.member_id());
   }
+  for (const proto::LinkProbe& probe : message.link_probe_request().probes()) {
+    if (shared_.nodes.at(probe.node_id())->is_running()) {
+      *answered_probes_.Add() = probe;
+    }
+  }
 }
 
 void EmulatedNode::create_replica(const proto::CreateReplica& creation) {
@@ -150,6 +155,7 @@ void EmulatedNode::send_heartbeat(bool is_full_report) {
     latency.set_stage("commit");
     latency.set_count(heartbeat_count_);
   }
+  heartbeat.mutable_answered_probes()->Swap(&answered_probes_);
   heartbeat.set_is_full_report(is_full_report);
   if (is_full_report) {
     changed_member_ids_.clear();

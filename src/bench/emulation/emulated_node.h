@@ -45,6 +45,7 @@ class EmulatedNode {
   absl::btree_map<MemberId, EmulatedGroup*> replicas_;
   absl::btree_map<MemberId, GroupId> spares_;
   std::vector<MemberId> changed_member_ids_;
+  google::protobuf::RepeatedPtrField<proto::LinkProbe> answered_probes_;
   MemberId next_refreshed_member_id_ = 0;
   uint64_t heartbeat_count_ = 0;
   uint64_t replacement_count_ = 0;

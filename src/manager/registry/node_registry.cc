@@ -25,8 +25,6 @@ constexpr Duration kMinDirectoryInterval = 200ms;
 constexpr Duration kCreationRetryInterval = 2s;
 // A waiting copy registers several times in this period.
 constexpr Duration kWaitingCopyTimeout = 3s;
-constexpr Duration kLinkCheckInterval = 500ms;
-constexpr Duration kLinkCheckLifetime = 1s;
 
 // A session keeps its count even if a delayed registration of its predecessor has intervened. A
 // restored catalog may have a lower count than the session has got since.
@@ -474,11 +472,9 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
   if (heartbeat.has_links()) {
     node->presence.links = heartbeat.links();
   }
-  for (const NodeId peer_id : heartbeat.answered_ping_node_ids()) {
-    if (const auto check = node->link_checks.find(peer_id); check != node->link_checks.end()) {
-      check->second.answer_time = context_.get_time();
-    }
-  }
+  node->answered_report_id = heartbeat.is_full_report() ? node->requested_report_id
+                                                        : std::max(node->answered_report_id,
+                                                                   heartbeat.report_request_id());
   for (const proto::RelayedHeartbeat& relayed : heartbeat.relayed_heartbeats()) {
     if (GatewayState* gateway = context_.state.find_gateway(relayed.gateway_name());
         gateway != nullptr && gateway->is_down) {
@@ -649,20 +645,12 @@ void NodeRegistry::defer_fill(Member member, Duration duration) {
   }
 }
 
-bool NodeRegistry::check_link(NodeId source_id, NodeId target_id) {
-  NodeState& source = context_.state.get_node(source_id);
-  // Release 0.2.1 ignores the request, so only the node's periodic pings can show a broken link.
-  if (context_.state.get_cluster_record().format_version() <= kPreviousVersion) {
-    return !source.presence.links ||
-           !std::ranges::binary_search(source.presence.links->silent_node_ids(), target_id);
-  }
-  const Instant now = context_.get_time();
-  LinkCheck& check = source.link_checks[target_id];
-  if (source.has_full_report && check.request_time <= now - kLinkCheckInterval) {
-    check.request_time = now;
-    get_commands(source).add_ping_node_ids(target_id);
-  }
-  return check.answer_time > now - kLinkCheckLifetime;
+uint64_t NodeRegistry::request_report(Member member) {
+  NodeState& node = context_.state.get_node(member.node_id);
+  proto::ReportRequest& request = *get_commands(node).mutable_report_request();
+  request.set_id(++node.requested_report_id);
+  request.add_member_ids(member.id);
+  return request.id();
 }
 
 void NodeRegistry::announce_space_wait(Duration duration) {

@@ -41,9 +41,8 @@ class NodeRegistry {
   void announce_origin(Member member, const proto::GroupRecord& origin, SnapshotEpoch epoch);
   // Sends FillDeferral. Call it after create_replica() for a new member.
   void defer_fill(Member member, Duration duration);
-  // True if `target_id` has just answered a ping of `source_id`. Otherwise it requests that ping,
-  // and the caller repeats the call.
-  bool check_link(NodeId source_id, NodeId target_id);
+  // Returns the NodeState::answered_report_id at which `member`, whose node is up, has reported.
+  uint64_t request_report(Member member);
   // Makes every node hold back, instead of refuse, the writes that find a store full.
   void announce_space_wait(Duration duration);
 

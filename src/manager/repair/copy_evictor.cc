@@ -8,6 +8,7 @@
 #include "base/rare_path.h"
 #include "control/heartbeat_timing.h"
 #include "manager/repair/group_sample.h"
+#include "manager/state/group_links.h"
 
 namespace steadydisk {
 namespace {
@@ -43,15 +44,17 @@ void log_eviction(const NodeState& node, std::string_view copy_kind, GroupId gro
 }
 
 // The group will depend on both other voters, so neither may be about to stop.
-bool can_remove_voter(const ClusterState& state, const proto::GroupRecord& group,
-                      const GroupHealth& health, int voter_index) {
-  for (int index = 0; index < group.voters_size(); ++index) {
-    const NodeState& node = state.get_node(group.voters(index).node_id());
+bool can_remove_voter(const ClusterState& state, const GroupEntry& group, const GroupHealth& health,
+                      int voter_index) {
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    const NodeState& node = state.get_node(group.record.voters(index).node_id());
     if (index != voter_index && (node.is_late || node.is_in_maintenance())) {
       return false;
     }
   }
-  return is_voter_redundant(health, voter_index);
+  return is_voter_redundant(health, voter_index) &&
+         has_connected_quorum(state, group, find_connected_gateway(state, *group.volume),
+                              [&](int index) { return index != voter_index; });
 }
 
 }  // namespace
@@ -73,11 +76,12 @@ const NodeState* find_substituted_node(const ClusterState& state, const proto::G
   return is_substituted ? &node : nullptr;
 }
 
-CopyEvictor::CopyEvictor(const LeaderContext& context, NodeRegistry& nodes,
+CopyEvictor::CopyEvictor(const LeaderContext& context, NodeRegistry& nodes, LinkChecker& links,
                          MembershipPlanner& planner, GroupReconciler& reconciler,
                          const FailureDetector& detector)
     : context_(context),
       nodes_(nodes),
+      links_(links),
       planner_(planner),
       reconciler_(reconciler),
       detector_(detector),
@@ -91,7 +95,7 @@ void CopyEvictor::run_tick() {
   const Instant now = context_.get_time();
   const std::deque<NodeState>& nodes = context_.state.get_nodes();
   std::erase_if(evictions_, [&](const Eviction& eviction) {
-    return now >= eviction.deadline ||
+    return now - eviction.start_time >= kEvictionTimeout ||
            !context_.state.get_node(eviction.member.node_id).replicas.contains(eviction.member.id);
   });
   const auto has_activity = [](const NodeState& node) {
@@ -140,12 +144,14 @@ bool CopyEvictor::advance_eviction(Eviction& eviction) {
   const int voter_index = find_voter_index(group->record, node);
   const GroupHealth health = assess_group(context_.state, *group);
   if (!is_substitute(group->record, group->record.voters(voter_index)) ||
-      !can_remove_voter(context_.state, group->record, health, voter_index)) {
+      !can_remove_voter(context_.state, *group, health, voter_index)) {
     count_rare_path<"manager.eviction_abandoned">();
     return false;
   }
   const uint64_t awaited_version = Membership::get_final_version(eviction.awaited_generation);
-  if (std::ranges::all_of(health.voters, [&](const MemberHealth& voter) {
+  const auto is_remaining = [&](int index) { return index != voter_index; };
+  if (!links_.find_unconfirmed_link(*group, eviction.start_time, is_remaining) &&
+      std::ranges::all_of(health.voters, [&](const MemberHealth& voter) {
         return &voter == &health.voters[voter_index] ||
                voter.report->membership_version >= awaited_version;
       })) {
@@ -202,7 +208,7 @@ bool CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
       const uint64_t size_bytes = report == group.reports.end() ? 0 : report->used_bytes;
       if (const std::optional<Member> member = reconciler_.evict_retired_substitute(group, node)) {
         log_eviction(node, "retired", id, size_bytes);
-        evictions_.push_back({*member, size_bytes, context_.get_time() + kEvictionTimeout, id});
+        evictions_.push_back({*member, size_bytes, context_.get_time(), id});
         required_bytes -= std::min(required_bytes, size_bytes);
       }
       has_removable_copy = true;
@@ -226,7 +232,7 @@ bool CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
     }
     const bool is_move =
         is_move_target && !report->is_complete && is_moving(context_.state, group, health);
-    if (is_move || (may_evict && can_remove_voter(context_.state, group.record, health, index))) {
+    if (is_move || (may_evict && can_remove_voter(context_.state, group, health, index))) {
       const PlacementRequest request = planner_.make_placement_request(group.record, health, index);
       const bool has_target =
           std::ranges::any_of(context_.state.get_nodes(), [&](const NodeState& other) {
@@ -253,8 +259,8 @@ bool CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
     }
     required_bytes -= std::min(required_bytes, report.used_bytes);
     const GroupId group_id = group->record.id();
-    evictions_.push_back({report.member, report.used_bytes, context_.get_time() + kEvictionTimeout,
-                          group_id, is_move ? 0 : group->record.generation() + 1});
+    evictions_.push_back({report.member, report.used_bytes, context_.get_time(), group_id,
+                          is_move ? 0 : group->record.generation() + 1});
     if (is_move) {
       log_eviction(node, "moving", group_id, report.used_bytes);
       reconciler_.change_voters(

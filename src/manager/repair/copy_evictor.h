@@ -18,17 +18,19 @@ const NodeState* find_substituted_node(const ClusterState& state, const proto::G
 // unfinished moves of a drain or a rebalance to that node.
 //
 // Once a group has begun an eviction, it needs both other voters, and nothing can undo that without
-// them. So they must first apply an empty generation, which a host that has just died cannot.
+// them. So they must first apply an empty generation, which a host that has just died cannot, and
+// show that they reach each other and that the gateways reach them.
 class CopyEvictor {
  public:
-  CopyEvictor(const LeaderContext& context, NodeRegistry& nodes, MembershipPlanner& planner,
-              GroupReconciler& reconciler, const FailureDetector& detector);
+  CopyEvictor(const LeaderContext& context, NodeRegistry& nodes, LinkChecker& links,
+              MembershipPlanner& planner, GroupReconciler& reconciler,
+              const FailureDetector& detector);
 
  private:
   struct Eviction {
     Member member;
     uint64_t size_bytes = 0;
-    Instant deadline;
+    Instant start_time;
     GroupId group_id = 0;
     // That both other voters must apply before `member` is retired. Zero from then on.
     uint64_t awaited_generation = 0;
@@ -47,6 +49,7 @@ class CopyEvictor {
 
   const LeaderContext& context_;
   NodeRegistry& nodes_;
+  LinkChecker& links_;
   MembershipPlanner& planner_;
   GroupReconciler& reconciler_;
   const FailureDetector& detector_;

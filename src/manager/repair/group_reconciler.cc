@@ -107,10 +107,12 @@ std::array<bool, kReplicaCount> find_current_histories(const GroupEntry& group,
 }  // namespace
 
 GroupReconciler::GroupReconciler(const LeaderContext& context, NodeRegistry& nodes,
-                                 MembershipPlanner& planner, const FailureDetector& detector)
+                                 LinkChecker& links, MembershipPlanner& planner,
+                                 const FailureDetector& detector)
     : context_(context),
       state_(context.state),
       nodes_(nodes),
+      links_(links),
       planner_(planner),
       detector_(detector),
       batcher_(context),
@@ -379,7 +381,7 @@ bool GroupReconciler::verify_move_targets(GroupEntry& group, GroupHealth& health
       const MemberHealth source = assess_member(state_, group, *original);
       const bool may_vote = source.is_voting() || source.condition == MemberCondition::kUnreported;
       if (get_voter_generation(record) < next_generation || !may_vote ||
-          check_voter_links(group, health, index)) {
+          check_voter_links(group, health, index, wait_start_time)) {
         continue;
       }
       if (now - wait_start_time < kMoveVerificationTimeout) {
@@ -405,14 +407,15 @@ bool GroupReconciler::verify_move_targets(GroupEntry& group, GroupHealth& health
 }
 
 bool GroupReconciler::check_voter_links(const GroupEntry& group, const GroupHealth& health,
-                                        int voter_index) {
+                                        int voter_index, Instant start_time) {
   const NodeId node_id = group.record.voters(voter_index).node_id();
   bool is_connected = health.has_primary() && health.voters[voter_index].is_working();
   for (int index = 0; index < group.record.voters_size(); ++index) {
     const NodeId peer_id = group.record.voters(index).node_id();
     if (index != voter_index && health.voters[index].is_working()) {
-      is_connected &= nodes_.check_link(node_id, peer_id);
-      is_connected &= index != health.primary_index || nodes_.check_link(peer_id, node_id);
+      is_connected &= links_.confirm_link(group, node_id, peer_id, start_time);
+      is_connected &=
+          index != health.primary_index || links_.confirm_link(group, peer_id, node_id, start_time);
     }
   }
   return is_connected;

@@ -2,6 +2,7 @@
 
 #include "manager/placement/membership_planner.h"
 #include "manager/registry/failure_detector.h"
+#include "manager/registry/link_checker.h"
 #include "manager/registry/node_registry.h"
 #include "manager/repair/revert_monitor.h"
 
@@ -17,8 +18,8 @@ inline Duration get_node_fault_timeout(const ManagerOptions& options) {
 // from the catalog and the reports, so a new leader continues where the last one stopped.
 class GroupReconciler {
  public:
-  GroupReconciler(const LeaderContext& context, NodeRegistry& nodes, MembershipPlanner& planner,
-                  const FailureDetector& detector);
+  GroupReconciler(const LeaderContext& context, NodeRegistry& nodes, LinkChecker& links,
+                  MembershipPlanner& planner, const FailureDetector& detector);
 
   void schedule_step();
   // Records the next generation, which later steps commit in the group.
@@ -46,7 +47,8 @@ class GroupReconciler {
   // Returns false while a target that is about to take a vote has not shown that it works.
   bool verify_move_targets(GroupEntry& group, GroupHealth& health);
   // True if the voter exists, its primary reaches it, and it reaches the other working voters.
-  bool check_voter_links(const GroupEntry& group, const GroupHealth& health, int voter_index);
+  bool check_voter_links(const GroupEntry& group, const GroupHealth& health, int voter_index,
+                         Instant start_time);
   // Gives the current voters to the commands in flight, once they are durable.
   void update_candidates(const GroupEntry& group);
   void create_members(GroupEntry& group, const GroupHealth& health);
@@ -81,6 +83,7 @@ class GroupReconciler {
   const LeaderContext& context_;
   ClusterState& state_;
   NodeRegistry& nodes_;
+  LinkChecker& links_;
   MembershipPlanner& planner_;
   const FailureDetector& detector_;
   NodeBatcher batcher_;

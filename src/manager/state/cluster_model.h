@@ -52,12 +52,6 @@ struct ReportedReplica {
 // Why a node whose heartbeats arrive cannot serve its copies.
 enum class NodeFault : uint8_t { kNone, kDevice, kUnreachable };
 
-// The manager's latest request that a node ping one peer, and the latest answer.
-struct LinkCheck {
-  Instant request_time = Instant::min();
-  Instant answer_time = Instant::min();
-};
-
 struct NodeState {
   enum class Liveness : uint8_t {
     kUnknown,  // It has not timed out, but has no connection on which it has reported.
@@ -83,10 +77,9 @@ struct NodeState {
   std::optional<Instant> relay_time;
   NodeFault fault = NodeFault::kNone;  // As of its last heartbeat. See node_fault.h.
   Instant fault_start_time;
-  absl::InlinedVector<NodeId, 6> observer_ids;     // The nodes that are assigned to probe it.
-  absl::btree_map<NodeId, LinkCheck> link_checks;  // By peer.
-  bool has_undeleted_members = false;              // The catalog has dropped them during its fault.
-  bool is_rack_silent = false;                     // See RackMonitor.
+  absl::InlinedVector<NodeId, 6> observer_ids;  // The nodes that are assigned to probe it.
+  bool has_undeleted_members = false;           // The catalog has dropped them during its fault.
+  bool is_rack_silent = false;                  // See RackMonitor.
   bool is_rack_returning = false;     // The first other node of its silent rack has just returned.
   bool is_awaited_with_rack = false;  // Its data is not rebuilt yet.
   bool is_slow = false;
@@ -96,7 +89,9 @@ struct NodeState {
   Instant probation_end_time;  // A node that has been slow gets no primary or copy until then.
   Instant maintenance_end_time;
   bool is_mark_dirty = false;
-  bool has_full_report = false;  // On the current connection.
+  bool has_full_report = false;      // On the current connection.
+  uint64_t requested_report_id = 0;  // Of the last ReportRequest.
+  uint64_t answered_report_id = 0;
   std::string failure;
   proto::NodeStatistics statistics;
   uint64_t sampled_rebuild_bytes = 0;

@@ -51,6 +51,11 @@ bool may_vote(const ClusterState& state, const GroupEntry& group,
 
 }  // namespace
 
+const GatewayState* find_connected_gateway(const ClusterState& state, const VolumeState& volume) {
+  const auto entry = state.get_gateways().find(volume.record.gateway());
+  return entry != state.get_gateways().end() && entry->second.is_up() ? &entry->second : nullptr;
+}
+
 bool has_connected_quorum(const ClusterState& state, const GroupEntry& group,
                           const GatewayState* gateway, absl::FunctionRef<bool(int)> is_included) {
   absl::InlinedVector<const NodeState*, kReplicaCount> usable_nodes;

@@ -6,6 +6,9 @@
 // nodes' reports count then.
 namespace steadydisk {
 
+// Null unless the volume is attached to a gateway that is up.
+const GatewayState* find_connected_gateway(const ClusterState& state, const VolumeState& volume);
+
 // True if two usable voters reach each other, and `gateway` reaches both. A voter that the manager
 // cannot hear is usable while the gateway and a voter report that it answers them. Only the voters
 // whose index passes `is_included` count.

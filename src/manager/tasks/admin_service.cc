@@ -229,7 +229,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kChangeNodes:
       return plan_node_change(context_, request.change_nodes());
     case proto::AdminRequest::kCheckNodeStop:
-      return check_node_stop(context_.state, request.check_node_stop()).map(make_no_tasks);
+      return plan_stop_check(context_, request.check_node_stop());
     case proto::AdminRequest::kLocateVolume:
       return locate_volume(context_.state, request.locate_volume(), reply).map(make_no_tasks);
     case proto::AdminRequest::kAccessSnapshots:

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "manager/placement/membership_planner.h"
+#include "manager/registry/link_checker.h"
 #include "manager/registry/node_registry.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/rollback_evidence.h"
@@ -20,6 +21,7 @@ class SnapshotScheduler;
 
 struct AdminContext : LeaderContext {
   NodeRegistry& nodes;
+  LinkChecker& links;
   MembershipPlanner& planner;
   RequestLedger* ledger = nullptr;               // AdminService sets it.
   const SnapshotScheduler* scheduler = nullptr;  // Likewise.

@@ -3,12 +3,11 @@
 #include <iterator>
 #include <map>
 #include <ranges>
-#include <set>
 
 #include "manager/registry/failure_detector.h"
-#include "manager/state/group_links.h"
 #include "manager/state/names.h"
 #include "manager/state/node_space.h"
+#include "manager/tasks/stop_check_task.h"
 
 namespace steadydisk {
 namespace {
@@ -92,23 +91,27 @@ bool may_lack_secured_writes(const ClusterState& state, const GroupEntry& group,
           std::ranges::any_of(group.record.retired(), is_unusable));
 }
 
-// A voter that lags may be waiting only for the removed node.
-bool may_vote_after_removal(const ClusterState& state, const MemberHealth& member) {
+// A voter that lags may be waiting only for the removed node. Until the catalog's membership has
+// committed, the group also needs a quorum of the last committed one, which has no replacement.
+bool may_vote_after_removal(const ClusterState& state, const GroupEntry& group,
+                            const MemberHealth& member) {
   return member.report != nullptr && state.get_node(member.report->member.node_id).is_working() &&
-         member.report->is_verified;
+         member.report->is_verified && is_committed_voter(group, *member.report);
+}
+
+absl::btree_set<GroupId> list_all_group_ids(const NodeState& node) {
+  absl::btree_set<GroupId> group_ids = node.group_ids;
+  group_ids.insert(node.spare_group_ids.begin(), node.spare_group_ids.end());
+  return group_ids;
 }
 
 // A removed store can never return, so each of its groups must be able to recover without it.
 Result<> check_forced_removal(const ClusterState& state, const NodeState& node) {
-  absl::btree_set<GroupId> group_ids = node.group_ids;
-  group_ids.insert(node.spare_group_ids.begin(), node.spare_group_ids.end());
-  for (const GroupId id : group_ids) {
+  for (const GroupId id : list_all_group_ids(node)) {
     const GroupEntry& group = *state.find_group(id);
     const GroupHealth health = assess_group(state, group);
-    // Until the catalog's membership has committed, the group also needs a quorum of the last
-    // committed one, to which a replacement does not belong.
     const auto is_current = [&](const MemberHealth& voter) {
-      return may_vote_after_removal(state, voter) && is_committed_voter(group, *voter.report);
+      return may_vote_after_removal(state, group, voter);
     };
     std::vector<MemberHealth> survivors;
     std::ranges::copy_if(health.voters, std::back_inserter(survivors), is_current);
@@ -215,9 +218,7 @@ class ChangeNodeTask final : public AdminTask {
 
   Outcome advance_task(bool is_expired) override {
     if (action_ == proto::ChangeNodes::REMOVE) {
-      return check_removal(state_, node_, is_forced_).map([&] {
-        context_.nodes.remove_node(node_);
-      });
+      return advance_removal();
     }
     if (action_ == proto::ChangeNodes::CONFIRM_MOVE) {
       return context_.nodes.confirm_move(node_);
@@ -238,6 +239,35 @@ class ChangeNodeTask final : public AdminTask {
   }
 
  private:
+  // A survivor that has just failed still counts in check_removal(), so each must answer first.
+  Outcome advance_removal() {
+    const Instant now = context_.get_time();
+    start_time_ = std::min(start_time_, now);
+    if (Result<> allowed = check_removal(state_, node_, is_forced_); !allowed) {
+      return allowed;
+    }
+    Result<> result;
+    for (const GroupId id : list_all_group_ids(node_)) {
+      const GroupEntry& group = *state_.find_group(id);
+      const GroupHealth health = assess_group(state_, group);
+      const auto is_survivor = [&](int index) {
+        return may_vote_after_removal(state_, group, health.voters[index]);
+      };
+      if (const auto cause = context_.links.find_unconfirmed_link(group, start_time_, is_survivor,
+                                                                  /*includes_gateways=*/false);
+          cause && result) {
+        result = make_error(ErrorCode::kFailedPrecondition,
+                            "without node '{}', group {} of volume '{}' has fewer than two "
+                            "connected copies: {}",
+                            get_subject(), id, group.volume->record.name(), *cause);
+      }
+    }
+    if (!result && now - start_time_ < context_.links.get_timeout()) {
+      return std::nullopt;
+    }
+    return result.map([&] { context_.nodes.remove_node(node_); });
+  }
+
   void record_mode() {
     proto::NodeRecord& record = node_.record;
     if (action_ == proto::ChangeNodes::DRAIN) {
@@ -258,22 +288,8 @@ class ChangeNodeTask final : public AdminTask {
   bool is_forced_;
   int64_t maintenance_seconds_;
   bool is_recorded_ = false;
+  Instant start_time_ = Instant::max();
 };
-
-// Without a primary, nothing shows whether a member has missed entries.
-bool survives_stop(ClusterState& state, const GroupEntry& group, const Nodes& nodes) {
-  const GroupHealth health = assess_group(state, group);
-  const auto is_remaining = [&](int index) {
-    const NodeState& node = state.get_node(group.record.voters(index).node_id());
-    return health.voters[index].condition == MemberCondition::kComplete && !node.is_late &&
-           std::ranges::count(nodes, &node) == 0;
-  };
-  const GatewayState* gateway = state.find_gateway(group.volume->record.gateway());
-  return health.has_primary() && count_colocated_voters(state, group.record) == 0 &&
-         has_connected_quorum(state, group,
-                              gateway != nullptr && gateway->is_up() ? gateway : nullptr,
-                              is_remaining);
-}
 
 }  // namespace
 
@@ -291,28 +307,13 @@ Result<AdminTasks> plan_node_change(const AdminContext& context,
   });
 }
 
-Result<> check_node_stop(ClusterState& state, const proto::CheckNodeStop& request) {
-  return find_nodes(state, request.names()).and_then([&](const Nodes& nodes) -> Result<> {
-    std::set<GroupId> group_ids;
-    std::set<std::string> volume_names;
-    for (const NodeState* node : nodes) {
-      for (const GroupId id : node->group_ids) {
-        const GroupEntry& group = *state.find_group(id);
-        if (group.volume->record.is_ready() && !survives_stop(state, group, nodes)) {
-          group_ids.insert(id);
-          volume_names.insert(group.volume->record.name());
-        }
-      }
-    }
-    if (group_ids.empty()) {
-      return {};
-    }
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "without {}, {} groups would have fewer than two complete, reachable copies, "
-                      "in volumes {}",
-                      format_name_list({request.names().begin(), request.names().end()}),
-                      group_ids.size(),
-                      format_name_list({volume_names.begin(), volume_names.end()}));
+Result<AdminTasks> plan_stop_check(const AdminContext& context,
+                                   const proto::CheckNodeStop& request) {
+  return find_nodes(context.state, request.names()).map([&](const Nodes& nodes) {
+    AdminTasks tasks;
+    tasks.push_back(std::make_unique<StopCheckTask>(
+        context, format_name_list({request.names().begin(), request.names().end()}), nodes));
+    return tasks;
   });
 }
 

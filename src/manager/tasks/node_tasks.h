@@ -8,7 +8,8 @@ namespace steadydisk {
 Result<AdminTasks> plan_node_change(const AdminContext& context, const proto::ChangeNodes& request);
 
 // Fails, naming the cause, unless every group keeps two complete copies without the named nodes.
-Result<> check_node_stop(ClusterState& state, const proto::CheckNodeStop& request);
+Result<AdminTasks> plan_stop_check(const AdminContext& context,
+                                   const proto::CheckNodeStop& request);
 
 // "active", "maintenance", "draining" or "drained".
 std::string_view get_node_mode(const NodeState& node);

@@ -7,6 +7,7 @@
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/request_ledger.h"
+#include "manager/tasks/size_query.h"
 
 namespace steadydisk {
 namespace {
@@ -113,6 +114,7 @@ Result<> check_deletable(const VolumeState& volume, bool is_forced) {
 struct CreationBatch {
   proto::CreateVolumes request;
   std::optional<Result<>> admission;  // Of all its volumes, decided before the first is added.
+  std::optional<SizeQuery> origin_sizes;
 };
 
 class CreateVolumeTask final : public AdminTask {
@@ -182,7 +184,11 @@ class CreateVolumeTask final : public AdminTask {
                         origin->record.name());
     }
     if (!origin->record.has_origin()) {
-      return Result<>{};
+      if (!batch_->origin_sizes) {
+        batch_->origin_sizes.emplace(context_, *origin);
+      }
+      return batch_->admission || batch_->origin_sizes->is_done() ? Outcome(Result<>{})
+                                                                  : std::nullopt;
     }
     return wait_or_fail(is_expired, [&] {
       return fmt::format("volume '{}' is itself a clone, whose copy has not ended",

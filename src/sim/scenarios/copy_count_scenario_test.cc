@@ -10,7 +10,7 @@ namespace {
 
 class CopyCountTest : public ClusterFixture {
  protected:
-  CopyCountTest() : ClusterFixture(4) {}
+  explicit CopyCountTest(size_t node_count = 4) : ClusterFixture(node_count) {}
 
   bool is_stop_allowed(const NodeHost& node) {
     return execute_request("check_node_stop { names: '" + node.get_name() + "' }").has_value();
@@ -64,6 +64,97 @@ TEST_F(CopyCountTest, MoveToATargetThatStoresNoWritesIsDegraded) {
   ASSERT_TRUE(write_chunk(0, 2));
   world.run_for(3s);
   EXPECT_EQ(get_status().degraded_group_count(), 1);
+}
+
+struct LinkFailureCase {
+  size_t node_count = 0;
+  FormatVersion cluster_version = kNewestVersion;
+  Duration age{};  // Of the failure, at the request.
+};
+
+// Failures that no periodic report shows at the time of the request.
+class UnreportedFailureTest : public CopyCountTest,
+                              public testing::WithParamInterface<LinkFailureCase> {
+ protected:
+  UnreportedFailureTest() : CopyCountTest(GetParam().node_count) {
+    select_cluster_version(GetParam().cluster_version);
+  }
+  void SetUp() override {
+    CopyCountTest::SetUp();
+    world.run_for(15s);
+    voters = list_voters();
+  }
+  void partition_under_load(const std::string& first_host, const std::string& second_host) {
+    world.get_network().set_partitioned(first_host, second_host, true);
+    for (Duration age = 0s; age < GetParam().age; age += 100ms) {
+      ASSERT_TRUE(write_chunk(0, 2));
+      world.run_for(100ms);
+    }
+  }
+
+  std::vector<NodeHost*> voters;
+};
+
+TEST_P(UnreportedFailureTest, StopNeedsTheLinkBetweenTheBackups) {
+  partition_under_load(voters[1]->get_name(), voters[2]->get_name());
+  EXPECT_FALSE(is_stop_allowed(*voters[0]));
+  EXPECT_TRUE(is_stop_allowed(*voters[1]));
+  world.get_network().set_partitioned(voters[1]->get_name(), voters[2]->get_name(), false);
+  world.run_for(6s);
+  EXPECT_TRUE(is_stop_allowed(*voters[0]));
+}
+
+TEST_P(UnreportedFailureTest, EarlierApprovalIsNoEvidence) {
+  ASSERT_TRUE(is_stop_allowed(*voters[0]));
+  partition_under_load(voters[1]->get_name(), voters[2]->get_name());
+  EXPECT_FALSE(is_stop_allowed(*voters[0]));
+}
+
+TEST_P(UnreportedFailureTest, StopNeedsTheLinksOfTheGateway) {
+  partition_under_load("gateway0", voters[2]->get_name());
+  EXPECT_FALSE(is_stop_allowed(*voters[1]));
+  EXPECT_TRUE(is_stop_allowed(*voters[2]));
+}
+
+TEST_P(UnreportedFailureTest, StopNeedsTheLinksOfAGatewayWithoutAManager) {
+  for (const auto& manager : cluster.get_managers()) {
+    world.get_network().set_partitioned("gateway0", manager->get_name(), true);
+  }
+  world.run_for(5s);
+  partition_under_load("gateway0", voters[2]->get_name());
+  EXPECT_FALSE(is_stop_allowed(*voters[1]));
+  EXPECT_TRUE(is_stop_allowed(*voters[2]));
+}
+
+TEST_P(UnreportedFailureTest, StoppedGatewayPreventsNoStop) {
+  get_gateway(0).get_process().set_paused(true);
+  world.run_for(GetParam().age);
+  EXPECT_TRUE(is_stop_allowed(*voters[0]));
+}
+
+TEST_P(UnreportedFailureTest, ForcedRemovalNeedsTheLinkBetweenTheSurvivors) {
+  partition_under_load(voters[1]->get_name(), voters[2]->get_name());
+  voters[0]->crash(CrashKind::kPowerLoss);
+  world.run_for(1s);
+  EXPECT_FALSE(execute_request("change_nodes { names: '" + voters[0]->get_name() +
+                               "' action: REMOVE force: true }"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, UnreportedFailureTest,
+                         testing::Values(LinkFailureCase{4}, LinkFailureCase{20},
+                                         LinkFailureCase{20, kPreviousVersion},
+                                         LinkFailureCase{4, kNewestVersion, 2s},
+                                         LinkFailureCase{20, kNewestVersion, 12s}),
+                         [](const auto& parameter) {
+                           const LinkFailureCase& value = parameter.param;
+                           return fmt::format("Nodes{}Version{}Age{}s", value.node_count,
+                                              value.cluster_version, value.age / 1s);
+                         });
+
+TEST_F(CopyCountTest, StopIsRefusedIfAnotherDeviceHasJustHung) {
+  const std::vector<NodeHost*> voters = list_voters();
+  voters[2]->get_disk().set_hanging(true);
+  EXPECT_FALSE(is_stop_allowed(*voters[1]));
 }
 
 // The drain of voters[2] has one possible target.

@@ -164,5 +164,22 @@ TEST_F(VolumeScenarioTest, ReplacementCopiesTheBaseFromItsPeersOnceTheOriginIsGo
   }
 }
 
+TEST_F(VolumeScenarioTest, CloneAdmissionCountsTheLatestWritesOfTheOrigin) {
+  ASSERT_TRUE(execute_request("create_volumes { names: 'origin' size_bytes: 4194304 }"));
+  ASSERT_TRUE(execute_request("attach_volumes { names: 'origin' gateway: 'gateway0' }"));
+  volume = open_export("origin");
+  ASSERT_TRUE(write_all_chunks(1));
+  ASSERT_TRUE(execute_request("create_snapshots { names { volume: 'origin' snapshot: 's' } }"));
+  std::string names;
+  for (int index = 0; index < 6; ++index) {
+    names += fmt::format("names: 'clone{}' ", index);
+  }
+  const auto reply =
+      execute_request("create_volumes { " + names + "origin { volume: 'origin' snapshot: 's' } }");
+  ASSERT_FALSE(reply);
+  EXPECT_THAT(reply.error().message,
+              testing::HasSubstr(fmt::format("required_bytes={}", 6 * kReplicaCount * 4194304)));
+}
+
 }  // namespace
 }  // namespace steadydisk::sim
