@@ -21,7 +21,11 @@ stored record with its stored value, and an equal count proves that it has no ot
 manager asks for it once the leader is silent, or after its own election, and writes no record before the answer. A leader that resumes
 changes the leader key, which discards the preparation. After a mismatch, the mirror reads the catalog again.
 
-**Limit.** The argument covers the managers' transactions. A value that another program changes, in a revision that the watch skips, goes unnoticed.
+**Other writers.** The sequence numbers covered only the managers' transactions, so a standby could lead without an operator's edit, such as the repair of a record.
+The watch now covers every key, and etcd's own revisions, which are consecutive, replace the sequence numbers. The verification also waits until the mirror has
+the revision of the count, because no later update reveals a skipped last revision. A narrower watch would see a gap at each write of a manager's own
+record. A range comparison of `mod_revision` makes etcd read every value. `StandbyEditTest` fails in both cases without this. An edit that is concurrent with
+the takeover is like one beside a running leader, which does not read the catalog again.
 
 **Tests.** `StandbyTest.NeverLeadsWithARecordWhoseDeletionItsWatchOmitted` fails without the fix. The simulated etcd now has the defect at every compaction.
 

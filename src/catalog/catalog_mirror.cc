@@ -8,7 +8,6 @@
 
 #include "base/rare_path.h"
 #include "catalog/catalog_keys.h"
-#include "catalog/leader_election.h"
 
 namespace steadydisk {
 namespace {
@@ -72,7 +71,7 @@ void CatalogMirror::handle_page(KeyRange range, KeyValueStore::Page page) {
   }
   if (pending_read_count_ == 0) {
     watch_ = store_.watch_range(
-        kRecordKeyBegin, get_end_key(), revision_ + 1,
+        std::string(1, '\0'), "\xff", revision_ + 1,
         [this](Result<KeyValueStore::Update> update) { handle_update(std::move(update)); });
     start_stall_timer();
     if (get_leader_key() != nullptr) {
@@ -101,21 +100,23 @@ void CatalogMirror::handle_update(Result<KeyValueStore::Update> update) {
     restart_copy();
     return;
   }
+  // A watch of etcd 3.4 can skip compacted revisions without an error (etcd-io/etcd#17529).
+  if (update->revision != revision_ + update->transaction_count) {
+    spdlog::info("reading the catalog again: the watch has a gap after revision={}", revision_);
+    restart_copy();
+    return;
+  }
   bool are_records_changed = false;
   for (KeyValueStore::Change& change : update->changes) {
-    // A watch of etcd 3.4 can skip compacted revisions without an error (etcd-io/etcd#17529).
-    if (change.key == kLeaderKey && parse_leader_sequence(change.value.value_or("")) !=
-                                        parse_leader_sequence(leader_key_.value) + 1) {
-      spdlog::info("reading the catalog again: the watch has a gap after sequence={}",
-                   parse_leader_sequence(leader_key_.value));
-      restart_copy();
-      return;
-    }
     are_records_changed |= apply_change(std::move(change), update->revision);
   }
   revision_ = update->revision;
   expected_revision_ = revision_ >= expected_revision_ ? 0 : expected_revision_;
   start_stall_timer();
+  if (verification_ && verification_->store_revision &&
+      revision_ >= *verification_->store_revision) {
+    verification_->timer.start(0s, [this] { finish_verification(); });
+  }
   if (get_leader_key() != nullptr) {
     on_update_(are_records_changed);
   }
@@ -126,7 +127,7 @@ bool CatalogMirror::apply_change(KeyValueStore::Change change, KeyValueStore::Re
     leader_key_ = change.value ? KeyValueStore::Item{kLeaderKey, *change.value, revision}
                                : KeyValueStore::Item{};
   }
-  if (change.key >= kRecordKeyEnd) {
+  if (change.key < kRecordKeyBegin || change.key >= kRecordKeyEnd) {
     return false;
   }
   verification_.reset();
@@ -157,17 +158,25 @@ void CatalogMirror::count_stored_records() {
       kRecordKeyBegin, kRecordKeyEnd, 1,
       verification_->lifetime.bind([this](const Result<KeyValueStore::Page>& page) {
         if (!page) {
-          verification_->retry_timer.start(kRetryDelay, [this] { count_stored_records(); });
+          verification_->timer.start(kRetryDelay, [this] { count_stored_records(); });
         } else if (page->range_key_count != records_.size()) {
           spdlog::info("reading the catalog again: the copy has record_count={}, expected {}",
                        records_.size(), page->range_key_count);
           restart_copy();
+        } else if (revision_ < page->revision) {
+          verification_->store_revision = page->revision;
+          verification_->timer.start(kStallTimeout,
+                                     [this, revision = page->revision] { handle_stall(revision); });
         } else {
-          Callback<> on_verified = std::move(verification_->on_verified);
-          verification_.reset();
-          on_verified();
+          finish_verification();
         }
       }));
+}
+
+void CatalogMirror::finish_verification() {
+  Callback<> on_verified = std::move(verification_->on_verified);
+  verification_.reset();
+  on_verified();
 }
 
 void CatalogMirror::start_stall_timer() {
@@ -176,11 +185,13 @@ void CatalogMirror::start_stall_timer() {
     stall_timer_.cancel();
     return;
   }
-  stall_timer_.start(kStallTimeout, [this] {
-    spdlog::info("reading the catalog again: the watch is at revision={}, expected {}", revision_,
-                 expected_revision_);
-    restart_copy();
-  });
+  stall_timer_.start(kStallTimeout, [this] { handle_stall(expected_revision_); });
+}
+
+void CatalogMirror::handle_stall(KeyValueStore::Revision expected_revision) {
+  spdlog::info("reading the catalog again: the watch is at revision={}, expected {}", revision_,
+               expected_revision);
+  restart_copy();
 }
 
 void CatalogMirror::restart_copy() {

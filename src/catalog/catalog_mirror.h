@@ -17,9 +17,9 @@ using EncodedCatalog = absl::btree_map<std::string, std::string>;
 // A standby's copy of the catalog and the leader key. It reads both once, and then follows a watch.
 // It starts over after any interruption, because the store may have been restored meanwhile.
 //
-// The copy can be arbitrarily old. Every transaction rewrites the leader key with the next sequence
-// number, so a skipped revision is evident. A watch can also omit a revision's deletions, so the
-// copy is current only if its leader key equals the store's and verify_records() succeeds.
+// The copy can be arbitrarily old. The watch covers every key, so a skipped revision is evident,
+// whichever program wrote it. A watch can also omit a revision's deletions, so the copy is current
+// only once verify_records() succeeds.
 class CatalogMirror {
  public:
   // `on_update` is called after each update of a consistent copy, and when the copy is discarded.
@@ -32,8 +32,8 @@ class CatalogMirror {
 
   // Reports the leader key's revision in the store, which reveals a watch that has stalled.
   void expect_revision(KeyValueStore::Revision revision);
-  // Compares the number of records with the store's, and starts over if they differ. The copy must
-  // be consistent. Another call, or a change of the records, drops `on_verified`.
+  // Waits until the copy has the store's current revision and number of records, or starts over.
+  // The copy must be consistent. Another call, or a change of the records, drops `on_verified`.
   void verify_records(Callback<> on_verified);
 
  private:
@@ -43,10 +43,11 @@ class CatalogMirror {
   };
   struct Verification {
     Verification(EventLoop& loop, Callback<> callback)
-        : on_verified(std::move(callback)), retry_timer(loop) {}
+        : on_verified(std::move(callback)), timer(loop) {}
 
     Callback<> on_verified;
-    Timer retry_timer;
+    std::optional<KeyValueStore::Revision> store_revision;  // At which the counts were equal.
+    Timer timer;
     Lifetime lifetime;
   };
 
@@ -57,7 +58,9 @@ class CatalogMirror {
   // Returns true if `change` concerns a record.
   bool apply_change(KeyValueStore::Change change, KeyValueStore::Revision revision);
   void count_stored_records();
+  void finish_verification();
   void start_stall_timer();
+  void handle_stall(KeyValueStore::Revision expected_revision);
   void restart_copy();
 
   EventLoop& loop_;

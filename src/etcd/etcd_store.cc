@@ -77,6 +77,7 @@ Result<KeyValueStore::Update> convert_update(EtcdClient::Message* message) {
   }
   KeyValueStore::Update update;
   for (Event& event : *response.mutable_events()) {
+    update.transaction_count += update.revision != event.kv().mod_revision() ? 1 : 0;
     update.revision = event.kv().mod_revision();
     KeyValueStore::Change& change = update.changes.emplace_back();
     change.key = std::move(*event.mutable_kv()->mutable_key());

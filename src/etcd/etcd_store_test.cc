@@ -137,6 +137,24 @@ TEST_F(EtcdStoreTest, ReadsPagesAboveTheDefaultMessageLimit) {
   EXPECT_TRUE(read_range("a", "z", 0).value().items.empty());
 }
 
+TEST_F(EtcdStoreTest, WatchCountsOneTransactionForEachRevision) {
+  const Revision first = commit_transaction({}, {{"a", "1"}, {"b", "2"}}).value();
+  ASSERT_FALSE(commit_transaction({{"a", 0}}, {{"a", "3"}}));
+  ASSERT_TRUE(commit_transaction({}, {{"missing", std::nullopt}}));
+  const Revision last = commit_transaction({}, {{"a", std::nullopt}, {"b", "4"}}).value();
+  EXPECT_EQ(last, first + 1);
+  KeyValueStore::Update total;
+  const auto watch = store->watch_range("a", "z", first, [&](Result<KeyValueStore::Update> update) {
+    total.revision = update.value().revision;
+    total.transaction_count += update->transaction_count;
+  });
+  for (const Instant deadline = loop->get_time() + 60s;
+       total.revision < last && loop->get_time() < deadline;) {
+    run_for(5ms);
+  }
+  EXPECT_EQ(total.transaction_count, 2);
+}
+
 TEST_F(EtcdStoreTest, WatchReplaysHistoryAndReportsCompactionAndDisconnection) {
   using Update = KeyValueStore::Update;
   const Revision created = commit_transaction({}, {{"a", "1"}, {"z", "2"}}).value();
@@ -160,7 +178,7 @@ TEST_F(EtcdStoreTest, WatchReplaysHistoryAndReportsCompactionAndDisconnection) {
   const Revision deleted = commit_transaction({}, {{"a", std::nullopt}}).value();
   EXPECT_THAT(
       wait_for_update(1).value(),
-      testing::FieldsAre(testing::ElementsAre(testing::FieldsAre("a", std::nullopt)), deleted));
+      testing::FieldsAre(testing::ElementsAre(testing::FieldsAre("a", std::nullopt)), deleted, 1));
   kill_etcd();
   EXPECT_FALSE(wait_for_update(2));
 

@@ -45,6 +45,7 @@ class KeyValueStore {
   struct Update {
     std::vector<Change> changes;
     Revision revision = 0;  // Of the last.
+    int64_t transaction_count = 0;
   };
   // The remaining fields are unset unless the server is up, which needs its cluster's leader.
   struct ServerStatus {
@@ -61,7 +62,8 @@ class KeyValueStore {
   virtual void read_range(std::string begin_key, std::string end_key, size_t limit,
                           Callback<Result<Page>> on_done) = 0;
   // Applies all changes, which have distinct keys, if all conditions hold, and returns the new
-  // revision. Fails with kFailedPrecondition if one does not hold.
+  // revision, which is one higher if any key has changed. Fails with kFailedPrecondition if one
+  // does not hold.
   virtual void commit_transaction(std::vector<Condition> conditions, std::vector<Change> changes,
                                   Callback<Result<Revision>> on_done) = 0;
   // Reports every change in [begin_key, end_key) from `first_revision` on, until it reports a

@@ -75,6 +75,35 @@ TEST_F(StandbyTest, NeverLeadsWithARecordWhoseDeletionItsWatchOmitted) {
   EXPECT_NE(get_failure(deletion), "");
 }
 
+// The parameter says whether the watch delivers a later revision.
+class StandbyEditTest : public StandbyTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(StandbyEditTest, NeverLeadsWithAValueThatAnotherProgramHasReplaced) {
+  ASSERT_EQ(get_failure("change_schedules { set_schedule { name: 'nightly' "
+                        "interval_seconds: 86400 keep_count: 1 } }"),
+            "");
+  proto::Schedule schedule = run_request("change_schedules {}").schedules(0);
+  schedule.set_keep_count(7);
+  create_second_volume();
+  manager_process_.set_paused(true);
+  world_.run_for(50ms);
+  etcd_.set_watches_skipping(true);
+  standby_store_->commit_transaction({}, {{make_key(schedule), schedule.SerializeAsString()}},
+                                     [](const auto&) {});
+  world_.run_for(50ms);
+  if (GetParam()) {
+    etcd_.set_watches_skipping(false);
+    manager_process_.set_paused(false);
+    world_.run_for(1s);
+  } else {
+    world_.schedule_event(2s, [this] { etcd_.set_watches_skipping(false); });
+  }
+  fail_over_and_check_catalog(5s);
+  EXPECT_EQ(run_request("change_schedules {}").schedules(0).keep_count(), 7);
+}
+
+INSTANTIATE_TEST_SUITE_P(HasLaterRevision, StandbyEditTest, testing::Bool());
+
 TEST_F(StandbyTest, NoticesAGapThatEndsWithItsOwnElection) {
   etcd_.set_watches_skipping(true);
   create_second_volume();

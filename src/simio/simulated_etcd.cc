@@ -155,6 +155,7 @@ void SimulatedEtcd::send_history(const std::shared_ptr<Watch>& watch) {
       if (change.key >= watch->begin_key && change.key < watch->end_key &&
           (change.value || !are_deletions_omitted_)) {
         update->changes.push_back(change);
+        update->transaction_count += update->revision != entry->first ? 1 : 0;
         update->revision = entry->first;
       }
     }
