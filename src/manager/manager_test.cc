@@ -144,8 +144,15 @@ TEST_F(ManagerTest, MassFailureAndManagerPauseStartNoRebuild) {
   world_.run_for(1500ms);
   manager_process_.set_paused(false);
   world_.run_for(5s);
+  const proto::ClusterStatus status = get_status();
   for (int index = 0; index < 4; ++index) {
     kill_node(index);
+    // A node that its peers still reach counts toward a quorum.
+    const auto node =
+        std::ranges::find(status.nodes(), fmt::format("node-{}", index), &proto::NodeInfo::name);
+    for (Host& host : hosts_) {
+      host.store.unreachable_node_ids.insert(node->id());
+    }
   }
   world_.run_for(10s);
   EXPECT_EQ(groups_.created_member_ids.size(), 96);
