@@ -28,3 +28,8 @@ The request with the lower grant now waits until the other has started or failed
 **Cost.** Two more commits in each group. A revert of several volumes is refused while one of them is unavailable. A volume's grants suffice for 2^23 such reverts.
 
 **Later.** Version 4 has [a field for the phase](bug-grant-equals-revert-marker.md), which also ends that limit.
+
+**Different epochs.** The merge took the epoch from the volume that had started, so a revert to an imported cut, or to snapshots named one by one, skipped
+the two phases, and a restore could leave it partial. The prepared fence of version 4 now names its own volume's snapshot, and a request shares an earlier prepared
+grant only if that names the same snapshots. Listing all the epochs in the started fence would have made a fence grow with the consistency group. A packed
+grant has no bits for an epoch, and 0.2.1 would complete it with its peer's, so the gap stays until finalization. `RestoreJointRevertEpochsTest` fails without the field.

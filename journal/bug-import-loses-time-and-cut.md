@@ -19,8 +19,8 @@ group's imported snapshots were refused by `snapshot revert --consistency-group`
 0.2.1 refuses an unknown frame kind or version, so no extension is both visible and harmless to it. An export therefore writes version 1 while
 the cluster can still go back to 0.2.1.
 
-**Limits.** Imported snapshots of one cut have different epochs, and a restored catalog finds the rest of a joint revert by its epoch. So their revert starts in
-one transaction, but a catalog restore during it can leave only some volumes reverted, as when each snapshot is named. The groups know neither
+**Limits.** Imported snapshots of one cut have different epochs, so their joint revert survives a catalog restore only
+[from cluster version 4](bug-group-revert-after-restore.md). The groups know neither
 fact, so a snapshot whose record a restore has rebuilt has the time of that restore, and no cut.
 
 **Tests.** `test_import_keeps_the_time_and_the_cut` fails on 0.2.1. `test_previous_release_imports_a_stream_of_an_unfinalized_cluster`

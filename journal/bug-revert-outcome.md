@@ -17,4 +17,5 @@ which 0.2.0 overwrites and 0.1.0 keeps.
 
 **Cost and limits.** 17 bytes in a reverted volume's record. A command also fails if its revert ended, and another began, between
 two of its polls. A flag that 0.2.0 set and 0.1.0 outdated stays until the next revert. That record equals one in which 0.2.0 has aborted the
-later revert, so no fix exists. `RevertByTheFirstReleaseEndsAnAbortByTheSecond` is the expected failure.
+later revert, and the groups cannot separate the two either: the next attach replaces the fence that records a revert, and its writer can produce the same contents in
+both histories. So no fix exists. Reporting an abort costs a repeated revert, whereas reporting success would pass a mixed volume as restored.

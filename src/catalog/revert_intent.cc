@@ -10,7 +10,7 @@ uint64_t get_revert_id(const proto::VolumeRecord::JointRevert& revert) {
 }
 
 void set_revert_prepared(proto::VolumeRecord& volume, uint64_t min_grant, uint64_t revert_id,
-                         FormatVersion cluster_version) {
+                         uint64_t snapshot_epoch, FormatVersion cluster_version) {
   if (cluster_version < kUnpackedFieldsVersion) {
     volume.set_grant(pack_prepared_grant(min_grant, revert_id));
     return;
@@ -20,6 +20,7 @@ void set_revert_prepared(proto::VolumeRecord& volume, uint64_t min_grant, uint64
   intent.set_revert_id(revert_id);
   intent.set_phase(proto::RevertIntent::PREPARED);
   intent.set_grant(min_grant);
+  intent.set_snapshot_epoch(snapshot_epoch);
 }
 
 void set_revert_started(proto::VolumeRecord& volume) {

@@ -29,7 +29,7 @@ uint64_t get_revert_id(const proto::VolumeRecord::JointRevert& revert);
 
 // Raises the grant to at least `min_grant`. Equal arguments give all volumes the same grant.
 void set_revert_prepared(proto::VolumeRecord& volume, uint64_t min_grant, uint64_t revert_id,
-                         FormatVersion cluster_version);
+                         uint64_t snapshot_epoch, FormatVersion cluster_version);
 // Raises the grant of a prepared volume.
 void set_revert_started(proto::VolumeRecord& volume);
 // True while some group may lack a started revert that only its grant identifies. The cluster

@@ -103,8 +103,9 @@ struct RevertIntent {
 
   uint64_t revert_id = 0;  // Random, and equal in all the volumes.
   Phase phase = Phase::kPrepared;
+  SnapshotEpoch snapshot_epoch = 0;  // To which this volume is reverted.
 
-  STEADYDISK_FIELDS(revert_id, phase)
+  STEADYDISK_FIELDS(revert_id, phase, snapshot_epoch)
   bool operator==(const RevertIntent&) const = default;
 };
 

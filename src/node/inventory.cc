@@ -78,6 +78,7 @@ void describe_replica(const StoredReplica& stored, proto::ReplicaInventory& repl
                            ? proto::RevertIntent::STARTED
                            : proto::RevertIntent::PREPARED);
     reported.set_grant(head.fence.attachment.grant);
+    reported.set_snapshot_epoch(intent->snapshot_epoch);
   }
   add_catalog_mark(head, replica);
   replica.set_import_base_epoch(head.catalog_mark ? head.catalog_mark->import_base_epoch

@@ -493,10 +493,14 @@ void complete_joint_reverts(std::map<uint64_t, VolumeRecords>& volumes,
   }
   for (auto& [id, records] : volumes) {
     proto::VolumeRecord& volume = records.volume;
-    const auto started = epochs.find(get_revert_intent(volume, cluster_version).revert_id());
-    if (is_revert_prepared(volume, cluster_version) && started != epochs.end() &&
-        records.snapshots.contains(started->second)) {
-      const uint64_t epoch = started->second;
+    const proto::RevertIntent intent = get_revert_intent(volume, cluster_version);
+    const auto started = epochs.find(intent.revert_id());
+    if (intent.phase() != proto::RevertIntent::PREPARED || started == epochs.end()) {
+      continue;
+    }
+    // A packed intent names no snapshot, and all volumes of its revert have the same epoch.
+    const uint64_t epoch = intent.snapshot_epoch() != 0 ? intent.snapshot_epoch() : started->second;
+    if (records.snapshots.contains(epoch)) {
       set_revert_started(volume);
       volume.set_is_fence_pending(true);
       volume.mutable_revert()->set_volume_id(id);

@@ -102,9 +102,11 @@ Fence make_manager_fence(const ClusterState& state, const GroupEntry& group) {
   }
   if (const proto::RevertIntent& intent = record.revert_intent();
       record.has_revert_intent() && intent.grant() == record.grant()) {
-    fence.revert_intent = {intent.revert_id(), intent.phase() == proto::RevertIntent::STARTED
-                                                   ? RevertIntent::Phase::kStarted
-                                                   : RevertIntent::Phase::kPrepared};
+    fence.revert_intent = {intent.revert_id(),
+                           intent.phase() == proto::RevertIntent::STARTED
+                               ? RevertIntent::Phase::kStarted
+                               : RevertIntent::Phase::kPrepared,
+                           intent.snapshot_epoch()};
   }
   return fence;
 }

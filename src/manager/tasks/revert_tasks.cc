@@ -151,7 +151,7 @@ class RevertTask final : public AdminTask {
   }
 
   // An unavailable volume has been refused by now, because its pending fence would keep its peers
-  // from being attached. A restored catalog can complete only a revert to snapshots of one epoch.
+  // from being attached.
   Outcome prepare_volumes(bool is_expired) {
     std::vector<VolumeState*> volumes;
     bool are_all_started = true;
@@ -161,10 +161,13 @@ class RevertTask final : public AdminTask {
     }
     const proto::RevertIntent newest = get_intent(*std::ranges::max(
         volumes, {}, [](const VolumeState* volume) { return volume->record.grant(); }));
-    const bool are_all_prepared = newest.phase() == proto::RevertIntent::PREPARED &&
-                                  std::ranges::all_of(volumes, [&](const VolumeState* volume) {
-                                    return get_intent(*volume).revert_id() == newest.revert_id();
-                                  });
+    const bool are_all_prepared =
+        newest.phase() == proto::RevertIntent::PREPARED &&
+        std::ranges::all_of(snapshots_, [&](const proto::SnapshotRecord& snapshot) {
+          const proto::RevertIntent intent = get_intent(state_.get_volume(snapshot.volume_id()));
+          return intent.revert_id() == newest.revert_id() &&
+                 (are_intents_packed() || intent.snapshot_epoch() == snapshot.epoch());
+        });
     // A request for some of the volumes has issued a higher prepared grant. It must start or fail
     // first, or each request would replace the other's grant before a fence commits.
     if (prepared_grant_ != 0 && newest.grant() > prepared_grant_ &&
@@ -175,8 +178,9 @@ class RevertTask final : public AdminTask {
     }
     prepared_grant_ = 0;
     if (volumes.size() == 1 || are_all_started ||
-        std::ranges::count(snapshots_, snapshots_.front().epoch(), &proto::SnapshotRecord::epoch) !=
-            std::ssize(snapshots_)) {
+        (are_intents_packed() &&
+         std::ranges::count(snapshots_, snapshots_.front().epoch(),
+                            &proto::SnapshotRecord::epoch) != std::ssize(snapshots_))) {
       return Result<>{};
     }
     // An equal request, or an earlier attempt, may have prepared them.
@@ -192,6 +196,10 @@ class RevertTask final : public AdminTask {
     return Result<>{};
   }
 
+  // A packed intent names no snapshot, so a restored catalog can complete only a revert to one
+  // epoch.
+  bool are_intents_packed() const { return state_.get_cluster_version() < kUnpackedFieldsVersion; }
+
   proto::RevertIntent get_intent(const VolumeState& volume) const {
     return get_revert_intent(volume.record, state_.get_cluster_version());
   }
@@ -203,9 +211,10 @@ class RevertTask final : public AdminTask {
     }
     const uint64_t revert_id = context_.runtime.get_random("revert_tasks").draw_bits() | 1;
     state_.get_writer().reserve_changes(volumes.size());
-    for (VolumeState* volume : volumes) {
-      set_revert_prepared(volume->record, min_grant, revert_id, state_.get_cluster_version());
-      request_fence(state_, *volume);
+    for (size_t index = 0; index < volumes.size(); ++index) {
+      set_revert_prepared(volumes[index]->record, min_grant, revert_id, snapshots_[index].epoch(),
+                          state_.get_cluster_version());
+      request_fence(state_, *volumes[index]);
     }
   }
 

@@ -779,6 +779,20 @@ class RestoreJointRevertTest : public RestoreEvidenceTest,
     }
     world.schedule_event(20us, [this] { crash_nodes_once_reverting(); });
   }
+  void restore_during_revert(const std::string& selection) {
+    take_backup();
+    crash_nodes_once_reverting();
+    ASSERT_FALSE(execute_request("revert_volumes { " + selection + " }"));
+    if (std::get<bool>(GetParam())) {
+      crash_nodes(other_nodes);
+      std::ranges::for_each(nodes, &Host::start);
+    }
+    start_restore();
+    wait_for_merge();
+    EXPECT_FALSE(attach_volume("b"));
+    ASSERT_NO_FATAL_FAILURE(start_nodes(std::get<bool>(GetParam()) ? other_nodes : nodes));
+    world.run_for(10s);
+  }
 
   std::vector<NodeHost*> nodes;
   std::vector<NodeHost*> other_nodes;
@@ -787,18 +801,7 @@ class RestoreJointRevertTest : public RestoreEvidenceTest,
 TEST_P(RestoreJointRevertTest, VolumeThatHasMissedTheStartIsRevertedToo) {
   const uint64_t epoch =
       execute_request("list_snapshots { volume: 'a' }").value().snapshots(0).epoch();
-  take_backup();
-  crash_nodes_once_reverting();
-  ASSERT_FALSE(execute_request("revert_volumes { consistency_group: 'g' snapshot: 's' }"));
-  if (std::get<bool>(GetParam())) {
-    crash_nodes(other_nodes);
-    std::ranges::for_each(nodes, &Host::start);
-  }
-  start_restore();
-  wait_for_merge();
-  EXPECT_FALSE(attach_volume("b"));
-  ASSERT_NO_FATAL_FAILURE(start_nodes(std::get<bool>(GetParam()) ? other_nodes : nodes));
-  world.run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(restore_during_revert("consistency_group: 'g' snapshot: 's'"));
   for (const char* name : {"a", "b"}) {
     EXPECT_EQ(get_volume(name).revert_epoch(), epoch) << name;
     ASSERT_TRUE(attach_volume(name));
@@ -831,6 +834,25 @@ TEST_P(RestoreJointRevertTest, ForcedDetachOfASilentVolumeDoesNotHideItsPrepared
 INSTANTIATE_TEST_SUITE_P(AreRevertedNodesDown, RestoreJointRevertTest,
                          testing::Combine(testing::Bool(),
                                           testing::Values(kPreviousVersion, kNewestVersion)));
+
+// The snapshots have different epochs, as those of an imported cut do.
+class RestoreJointRevertEpochsTest : public RestoreJointRevertTest {};
+
+TEST_P(RestoreJointRevertEpochsTest, EachVolumeIsRevertedToItsOwnEpoch) {
+  ASSERT_TRUE(execute_request("create_snapshots { consistency_group: 'g' snapshot: 't' }"));
+  ASSERT_TRUE(attach_volume("a"));
+  volume = open_export("a");
+  ASSERT_TRUE(write_all_chunks(3));
+  detach_volume("a");
+  ASSERT_NO_FATAL_FAILURE(restore_during_revert(
+      "names { volume: 'a' snapshot: 't' } names { volume: 'b' snapshot: 's' }"));
+  ASSERT_TRUE(attach_volume("a") && attach_volume("b"));
+  EXPECT_TRUE(verify_export("a", 2));
+  EXPECT_TRUE(verify_export("b", 0));
+}
+
+INSTANTIATE_TEST_SUITE_P(AreRevertedNodesDown, RestoreJointRevertEpochsTest,
+                         testing::Combine(testing::Bool(), testing::Values(kNewestVersion)));
 
 TEST_F(RestoreEvidenceTest, UncommittedDeletionInAnOlderLogDoesNotRepeatTheMerge) {
   ASSERT_TRUE(create_snapshot("s"));

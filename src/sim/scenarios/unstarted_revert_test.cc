@@ -17,7 +17,8 @@ class UnstartedRevertTest : public RestoreEvidenceFixture {
     world.run_for(1s);
     for (proto::VolumeRecord& record : list_records<proto::VolumeRecord>("volume")) {
       if (record.consistency_group() == "g") {
-        set_revert_prepared(record, /*min_grant=*/1, /*revert_id=*/7, kNewestVersion);
+        set_revert_prepared(record, /*min_grant=*/1, /*revert_id=*/7, /*snapshot_epoch=*/1,
+                            kNewestVersion);
         record.set_is_fence_pending(true);
         put_record(record);
       }
