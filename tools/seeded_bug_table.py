@@ -260,8 +260,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "kMaxUnreadableBlockCount = 32;", "kMaxUnreadableBlockCount = 0;"),
     ],
     "standby_ignores_watch_gap": [
-        Edit("catalog/catalog_mirror.cc", "change.key == kLeaderKey && parse_leader_sequence(",
-             "false && parse_leader_sequence("),
+        Edit("catalog/catalog_mirror.cc",
+             "update->revision != revision_ + update->transaction_count", "false"),
     ],
     "fence_waits_for_state_file": [
         Edit("gateway/gateway.cc", "announcer_ && exports_->advance_attachments(",
