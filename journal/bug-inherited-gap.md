@@ -21,7 +21,7 @@ Before an install, a member applies the suspended entries that the state shows t
 corrupt versions, as if it had been corrupted after it was applied, so only its blocks wait. It needs no doubt, since it has committed.
 
 The member stops at a doubtful position, whose write may be undone. It also stops at a substitute of its own, whose zeros
-could pass for the previous contents under another voter's doubt.
+could pass for the previous contents under another voter's doubt. [Rule 5](suspended-tail.md#rule-5-an-install-substitutes-a-suspended-entry-at-a-doubtful-position) has since removed both stops.
 
 The first version failed `DifferentCorruptBlocksTest`: without the fill, nobody read the other holder's copy, so its
 corrupt block stayed undetected. The member now fetches every block of the write.

@@ -72,6 +72,27 @@ A member clears the indexes in its own record after a repair pass that began wit
 - The undo reads exactly the named index, so a member that lacks that version, because its source had released it, undoes nothing. That source has the resolved version or has replaced it, so an ordinary repair ends the wait.
 - The record is bounded by the 256 doubtful writes, and the retained data by the blocks of the entries that they name. A clone's base has one index, so naming it retains as much as a snapshot of the new clone would.
 
+## Rule 5: an install substitutes a suspended entry at a doubtful position
+
+An install stopped at such an entry, because the write may be undone, so its blocks must not become versions. The entry and its intact successors became a gap, which names no blocks.
+If the third voter had the same gap and the substitute's holder went silent, every read of the group waited, and the loss of that holder needed a salvage.
+
+Before an install, the member now replaces each suspended write whose position has a doubt in the state with a substitute of its own, unless it is a readable substitute already.
+It saves its partial copies first (rule 2), and refuses the install until the replacements are durable. The repeated install then applies all committed entries.
+
+- The substitute has the state's doubt with the member's evidence, which is the record that the install would have stored. A suspended substitute keeps its own doubt, as one in the log does.
+- Its data is zeros, so `has_previous_data` is cleared. If that was set, the doubt names the member's previous versions instead (rule 4). If a gap hides them, or below cluster version 4, the member cannot undo the write itself.
+- The replacements are stored from the last to the first. Each one returns its readable successors to the log, so after a crash no original is there at a doubtful position.
+
+**Safety.** The position is committed, and the result is the log that the member would have if the primary had sent it a substitute as an entry. The named voters and the lost copy are those of an existing doubt, so the condition for an undo is unchanged.
+A doubt that could not be undone, such as a revert's, gets no previous versions. The zeros never pass for previous contents: the member keeps its own record in every install, and a fill transfers only placeholders.
+A member that cannot name its previous versions frees them, as the fill of the gap did.
+
+An independent reading (by a model) asked about two cases. A doubt at a position without a write is a doubt notice, which changes no block, so it is applied. A replacement
+uses the slots that appends leave free, and releases as many, so a full store only delays it.
+
+**Cost.** One more refused install, which the primary repeats after its next probe.
+
 ## Options that were not built
 
 | For | Option | Why not |
@@ -83,6 +104,8 @@ A member clears the indexes in its own record after a repair pass that began wit
 | Rule 3 | Merge the own copy in one step (`0248261`) | It misses the holder that is reported as lost. Its two cases are now in `NamedIntactCopyTest`. |
 | Rule 4 | Each voter puts the previous contents into its own substitute | A silent voter is retired at once, and never receives the entry. |
 | Rule 4 | A hidden snapshot of the whole group | It retains up to the group's size for one block, and its release needs a log entry. |
+| Rule 5 | Apply only the successors, and keep a gap of one index | Any gap delays the reads of every block with an older version. |
+| Rule 5 | Store placeholders at that index | They free the previous contents, so a torn write would become a lost block once the substitute's holder is lost. |
 
 ## Independent readings
 
@@ -117,15 +140,16 @@ Each rule was disabled by itself.
 | Rule 3 | Three tests of `IntactCopyDoubtsTest` |
 | Rule 4 | `PreviousVersionTest`, `CorruptPreviousVersionTest` |
 | Its retention | Six of those, and 20 of 81 runs of `RandomOutageTest` with two corrupt writes |
+| Rule 5 | `SkippedDoubtfulWriteTest`, and three tests of `SuspendedTailInstallTest` |
 
 `RandomOutageTest` passed 11,011 runs, in which holders of partial copies now also stop. Two cases of `test_corrupt_tail_blocks.py` fail with the processes of 0.2.1.
-`tails.pml` has counterexamples without rules 1 and 3, and `previous_versions.pml` has four for rule 4. The simulator now waives the whole group's wait only in upgrades, and had no liveness failure in
+With rule 5 it passed 33,011 runs, which stored 1,206 of that rule's substitutes. 600 simulator seeds stored none.
+`tails.pml` has counterexamples without rules 1, 3 and 5, and `previous_versions.pml` has four for rule 4. The simulator now waives the whole group's wait only in upgrades, and had no liveness failure in
 2,000 seeds with corrupt tails, a power loss and a lost host.
 
 ## What remains
 
 - Rules 2 to 4 need cluster version 4. Their tests record the old results below it.
-- A suspended entry at a doubtful position, and its committed successors, still become a gap in an install. If the member with the substitute is then silent or lost, and the third voter has the same gap, the whole group waits or needs a salvage.
-  A fix would store a substitute that names its previous versions there. It has not been tried.
+- After 256 doubtful writes, a group's list may have dropped the record of a suspended write, so an install still skips that write and its successors. Their blocks stay in partial copies. It is a [known stall](../docs/known-issues.md#stalls-and-io-errors).
 - The proofs for [tears of 0.2.0](bug-write-torn-twice.md#no-fix-exists-for-two-corruptions) and for [a sole corrupt copy](bug-recovery-waits.md#a-loss-that-cannot-be-avoided) still hold, since each compares disks that are equal before this release starts.
   The former need a store that 0.2.0 opened last, or a damaged position from one. `has_legacy_tail` keeps the cluster below version 4 until none is left.

@@ -27,7 +27,7 @@
 #define PARTIAL_COPY_NEEDS_HEDGED_POSITION 13
 #define INSTALL_KEEPS_OWN_DOUBT 14
 #define OWN_COPY_DELAYS_ANSWER 15
-#define INSTALL_SKIPS_DOUBTFUL_ENTRY 16
+#define INSTALL_SUBSTITUTES_DOUBTFUL_ENTRY 16
 #define INSTALL_KEEPS_SUCCESSORS 17
 #define OWN_COPY_AWAITS_OTHER_DOUBTS 18
 
@@ -336,15 +336,22 @@ inline install_earlier_state() {
   }
 }
 
-/* ReplicaLog::find_first_skipped_index(). The entry's intact blocks become versions. */
+/*
+ * prepare_tail_for_install(). The member stores a substitute even if the source has since repaired
+ * its version. Without a doubt, the entry's intact blocks become versions.
+ */
 inline apply_suspended_entry(source) {
   d_step {
-    HAS_BIT(suspended_mask, _pid) && entry[source] != NO_ENTRY && vote_floor[_pid] != NO_FLOOR &&
-    RULE(INSTALL_SKIPS_DOUBTFUL_ENTRY, !has_doubt[source]) ->
+    HAS_BIT(suspended_mask, _pid) && entry[source] != NO_ENTRY && vote_floor[_pid] != NO_FLOOR ->
     printf("member=%d applies its entry, and installs the state of source=%d\n", _pid, source);
     copy_doubt(source);
-    entry[_pid] = CORRUPT_VERSION;
-    has_used_partial_copy = true;
+    if
+    :: has_doubt[source] && !IS_REMOVED(INSTALL_SUBSTITUTES_DOUBTFUL_ENTRY) ->
+       entry[_pid] = SUBSTITUTE
+    :: else ->
+       entry[_pid] = CORRUPT_VERSION;
+       has_used_partial_copy = true
+    fi;
     end_restart_check()
   }
 }

@@ -1,5 +1,4 @@
 #include "replication/unreadable_copies_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
@@ -171,7 +170,7 @@ TEST_F(SuspendedTailInstallTest, StateOfAnotherTermRemovesTheEntriesAboveIt) {
   EXPECT_TRUE(get_stored().get_log_tail().empty());
 }
 
-TEST_F(SuspendedTailInstallTest, DoubtfulEntryIsSkippedAndItsSuccessorsSurviveARestart) {
+TEST_F(SuspendedTailInstallTest, DoubtfulEntryIsSubstitutedAndItsSuccessorsSurviveARestart) {
   LogEntry substitute = entries[0];
   std::get<Mutation>(substitute.operation).doubt = Doubt{{3}};
   // The member refuses the first while it saves its copy.
@@ -181,8 +180,10 @@ TEST_F(SuspendedTailInstallTest, DoubtfulEntryIsSkippedAndItsSuccessorsSurviveAR
   }
   get_member(2).lose_power();
   restart_members({2}, 1s);
-  EXPECT_TRUE(get_gaps(2).contains(substitute.position.index));
-  EXPECT_EQ(std::ranges::count_if(get_stored().get_log_tail(), &LogEntry::is_readable), 2);
+  EXPECT_TRUE(get_gaps(2).empty());
+  const auto is_original = [](const LogEntry& entry) { return !entry.is_doubtful(); };
+  EXPECT_EQ(std::ranges::count_if(get_stored().get_log_tail(), is_original), 2);
+  EXPECT_TRUE(std::ranges::all_of(get_stored().get_log_tail(), &LogEntry::is_readable));
 }
 
 // If no running member can fill the gap, it also delays the reads of all other blocks.
@@ -193,7 +194,25 @@ TEST_F(SuspendedTailInstallTest, IntactSuccessorOfADoubtfulEntryDoesNotBecomeAGa
     world.run_for(100ms);
   }
   ASSERT_EQ(get_stored().get_applied_state().head.position, entries[1].position);
-  run_expected_failure([&] { EXPECT_FALSE(get_gaps(2).contains(entries[1].position.index)); });
+  EXPECT_TRUE(get_gaps(2).empty());
+}
+
+// Another voter may have undone that write.
+TEST_F(SuspendedTailInstallTest, IntactEntryAtADoubtfulPositionIsSubstituted) {
+  std::get<Mutation>(entries[1].operation).doubt = Doubt{{3}, /*has_previous_data=*/true};
+  for (int count = 0; count < 3; ++count) {
+    send_state({entries[0], entries[1], entries[2]});
+    world.run_for(100ms);
+  }
+  const GroupHead& head = get_stored().get_applied_state().head;
+  ASSERT_EQ(head.position, entries[2].position);
+  EXPECT_TRUE(get_gaps(2).empty());
+  EXPECT_NE(get_stored().get_newest_version(1).checksum, entries[1].get_mutation()->checksums[0]);
+  EXPECT_EQ(get_stored().get_newest_version(2).checksum, entries[2].get_mutation()->checksums[0]);
+  // With the state's record, an undo would take the substitute's zeros for the previous contents.
+  const Doubt* doubt = head.find_doubt(entries[1].position.index);
+  ASSERT_NE(doubt, nullptr);
+  EXPECT_FALSE(doubt->has_previous_data);
 }
 
 TEST_F(SuspendedTailInstallTest, InstallDuringTheSyncOfAReplacementSkipsNoEntry) {

@@ -147,5 +147,87 @@ TEST_F(SkippedWriteTest, InstallDoesNotApplyTheIntactBlockOfAWriteThatIsUndone) 
   }
 }
 
+// Members 1 and 2 store seed 2 in blocks 0 and 1, and then seed 3 in block 4. The first write is
+// unreadable on both after a power loss. Member 1 commits a substitute with member 3, which skips
+// both writes. Member 1 then goes silent, and member 2 returns and installs the state of member 3.
+class SkippedDoubtfulWriteTest : public UnreadableCopiesTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(UnreadableCopiesTest::SetUp());
+    ASSERT_TRUE(write_block(1, 8, 1));
+    world.run_for(3s);
+    isolated_ids = {3};
+    drop_messages<AppendReply>();
+    send_operation(1, make_next_write({0, 2}, 2));
+    send_operation(1, make_next_write({4, 1}, 3));
+    world.run_for(10ms);
+    lose_all_power();
+  }
+  // Member 3 receives the state that follows the two writes, instead of their entries.
+  void commit_substitute_and_exchange_holders() {
+    drop_messages<FetchRequest, AppendRequest>();
+    restart_members({1, 3});
+    GroupState state = get_member(1).get_stored().get_applied_state();
+    for (const LogEntry& entry : get_member(1).get_stored().get_log_tail()) {
+      state.apply_entry(entry);
+    }
+    ASSERT_FALSE(state.head.doubtful_writes.empty());
+    const uint64_t request_id = send_operation(1, Barrier{}, get_status(1).term);
+    ASSERT_TRUE(world.run_until([&] { return get_status(1).is_primary; }, 2s));
+    get_member(3).deliver_message(
+        1, InstallRequest{{TestMember::kGroupId, 3, {1, 1}}, get_status(1).term, 0, state});
+    drop_messages<FetchRequest>();
+    ASSERT_TRUE(wait_for_commit(request_id));
+    world.run_for(1s);
+    ASSERT_FALSE(get_gaps(3).empty());
+    get_member(1).lose_power();
+    deliver_all_messages();
+    restart_members({2}, 1s);
+    ASSERT_EQ(elect_any_primary({3}), 3);
+  }
+  void expect_only_first_write_unavailable(Reason reason) {
+    for (const NodeId id : {2U, 3U}) {
+      EXPECT_TRUE(has_data(id, 4, 3) && has_data(id, 8, 1)) << "member_id=" << id;
+      EXPECT_EQ(get_reason(read_block(id, 0)), reason) << "member_id=" << id;
+    }
+  }
+  void report_loss_of_member_1() {
+    get_member(2).report_loss(1);
+    get_member(3).report_loss(1);
+    world.run_for(20s);
+  }
+};
+
+TEST_F(SkippedDoubtfulWriteTest, OtherBlocksAreServedWhileTheHolderIsSilentOrLost) {
+  corrupt_write(1, 2);
+  corrupt_write(2, 2);
+  ASSERT_NO_FATAL_FAILURE(commit_substitute_and_exchange_holders());
+  expect_only_first_write_unavailable(Reason::kIncomplete);
+  report_loss_of_member_1();
+  expect_only_first_write_unavailable(Reason::kCorrupt);
+}
+
+TEST_F(SkippedDoubtfulWriteTest, TornWriteIsUndoneOnceTheHolderReturns) {
+  tear_write_under_older_release(1);
+  tear_write_under_older_release(2);
+  ASSERT_NO_FATAL_FAILURE(commit_substitute_and_exchange_holders());
+  expect_only_first_write_unavailable(Reason::kIncomplete);
+  restart_members({1});
+  for (NodeId id = 1; id <= 3; ++id) {
+    EXPECT_TRUE(has_data(id, 0, 1) && has_data(id, 1, 1)) << "member_id=" << id;
+  }
+  expect_no_recovery_records();
+}
+
+// The doubt names only member 2, which denies the write, and alone has the previous contents.
+TEST_F(SkippedDoubtfulWriteTest, TornWriteIsUndoneOnceTheHolderIsLost) {
+  corrupt_write(1, 2);
+  tear_write_under_older_release(2);
+  ASSERT_NO_FATAL_FAILURE(commit_substitute_and_exchange_holders());
+  report_loss_of_member_1();
+  expect_from_version_4([&] { EXPECT_TRUE(has_data(3, 0, 1) && has_data(3, 1, 1)); });
+  EXPECT_TRUE(has_data(3, 4, 3));
+}
+
 }  // namespace
 }  // namespace steadydisk

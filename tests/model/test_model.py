@@ -119,7 +119,7 @@ RULE_CONFIGURATIONS = {
     "DOUBT_OMITS_FIRST_COPY": "damaged_spare_copy",
     "INSTALL_KEEPS_OWN_DOUBT": "damaged_spare_copy",
     "OWN_COPY_DELAYS_ANSWER": "intact_successor",
-    "INSTALL_SKIPS_DOUBTFUL_ENTRY": "damaged_spare_copy",
+    "INSTALL_SUBSTITUTES_DOUBTFUL_ENTRY": "damaged_spare_copy",
     "INSTALL_KEEPS_SUCCESSORS": "damaged_copies",
     "OWN_COPY_AWAITS_OTHER_DOUBTS": "intact_successor_version_4",
     "DOUBT_RETAINS_PREVIOUS_VERSION": "previous_versions",

@@ -6,6 +6,7 @@
 #include "base/rare_path.h"
 #include "group/replica_cost.h"
 #include "replication/member/doubt_evidence.h"
+#include "replication/member/suspended_tail.h"
 #include "replication/spare/hedged_position.h"
 
 namespace steadydisk {
@@ -36,23 +37,6 @@ bool has_metadata_space(const BlockStore& store, const GroupState& current_state
 bool may_use_space(const MemberContext& context, const Mutation& mutation) {
   return mutation.kind != Mutation::Kind::kTrim ||
          context.stored.is_trim_retaining(mutation.blocks);
-}
-
-// The intact blocks of a committed entry that the install skips may be their only copies.
-bool prepare_tail_for_install(MemberContext& context, const GroupState& state) {
-  const ReplicaLog& log = context.log;
-  if (log.has_unsynced_predecessor()) {
-    return false;
-  }
-  if (log.get_suspended_entries().empty()) {
-    return true;
-  }
-  const LogIndex first_index = log.find_first_skipped_index(state);
-  const std::vector<LogPosition> terms = state.list_known_terms();
-  return context.partial_copies.save_copies([&](LogPosition position) {
-    return position.index >= first_index && position.index <= state.head.position.index &&
-           find_term(terms, position.index) == position.term;
-  });
 }
 
 // Call before the member installs `state`. Its applied entries are the group's only if the history

@@ -25,6 +25,16 @@ WriteEvidence find_evidence(const MemberContext& context, LogIndex index, bool i
                                                  : WriteEvidence::kNeverStored;
 }
 
+// The member's doubtful write at `index`, if that is suspended.
+const LogEntry* find_suspended_substitute(const ReplicaLog& log, LogIndex index) {
+  for (const LogEntry& entry : log.get_suspended_entries()) {
+    if (entry.position.index == index && entry.is_doubtful()) {
+      return &entry;
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 WriteEvidence find_write_evidence(const MemberContext& context, LogPosition position) {
@@ -36,12 +46,9 @@ WriteEvidence find_committed_write_evidence(const MemberContext& context, LogInd
 }
 
 bool may_undo_without_denial(const MemberContext& context, LogIndex index, MemberId member_id) {
-  const Doubt* doubt = context.log.get_head().find_doubt(index);
-  for (const LogEntry& entry : context.log.get_suspended_entries()) {
-    if (entry.position.index == index && entry.is_doubtful()) {
-      doubt = &*entry.get_mutation()->doubt;
-    }
-  }
+  const LogEntry* entry = find_suspended_substitute(context.log, index);
+  const Doubt* doubt =
+      entry != nullptr ? &*entry->get_mutation()->doubt : context.log.get_head().find_doubt(index);
   return doubt != nullptr && !doubt->has_lost_copy() && !doubt->names_voter(member_id);
 }
 
@@ -50,6 +57,11 @@ bool add_write_evidence(const MemberContext& context, LogPosition position, Doub
   if (const Doubt* own_doubt = context.log.get_head().find_doubt(position.index);
       own_doubt != nullptr && context.log.contains_position(position)) {
     doubt = *own_doubt;
+    return true;
+  }
+  if (const LogEntry* entry = find_suspended_substitute(context.log, position.index);
+      entry != nullptr && entry->position == position) {
+    doubt = *entry->get_mutation()->doubt;
     return true;
   }
   if (!doubt.names_voter(context.self.id)) {

@@ -1,6 +1,7 @@
 #include "replication/member/log_reader.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace steadydisk {
 namespace {
@@ -63,16 +64,15 @@ void add_uncopied_base(const MemberContext& context, BlockRange blocks, Interval
 }
 
 std::optional<LogIndex> find_log_version_index(const MemberContext& context, BlockNumber block,
-                                               const IntervalSet& gaps) {
-  const ReplicaLog& log = context.log;
-  for (LogIndex index = log.get_last_index(); index > log.get_applied_index(); --index) {
-    const Mutation* mutation = log.get_entry(index).get_mutation();
-    if (changes_blocks(mutation, {block, 1})) {
-      return mutation->kind == Mutation::Kind::kWrite ? index : 0;
+                                               LogIndex end_index, const IntervalSet& gaps) {
+  for (const LogEntry& entry : std::views::reverse(context.stored.get_log_tail())) {
+    const Mutation* mutation = entry.get_mutation();
+    if (entry.position.index < end_index && changes_blocks(mutation, {block, 1})) {
+      return mutation->kind == Mutation::Kind::kWrite ? entry.position.index : 0;
     }
   }
   const BlockVersion version = context.stored.get_newest_version(block);
-  if (gaps.intersects({version.index + 1, log.get_applied_index() + 1})) {
+  if (gaps.intersects({version.index + 1, context.log.get_applied_index() + 1})) {
     return std::nullopt;
   }
   return version.is_tombstone ? 0 : version.index;
@@ -144,12 +144,17 @@ IntervalSet list_uncertain_log_blocks(const MemberContext& context, BlockRange b
   return uncertain;
 }
 
-std::vector<LogIndex> list_log_version_indexes(const MemberContext& context, BlockRange blocks,
-                                               IntervalSet gaps) {
+std::vector<LogIndex> list_previous_indexes(const MemberContext& context, const LogEntry& entry,
+                                            IntervalSet gaps) {
+  if (context.node.runtime.versions.get_cluster_version() < 4) {
+    return {};
+  }
+  const BlockRange blocks = entry.get_mutation()->blocks;
   add_uncopied_base(context, blocks, gaps);
   std::vector<LogIndex> indexes;
   for (BlockNumber block = blocks.first; block < blocks.get_end(); ++block) {
-    const std::optional<LogIndex> index = find_log_version_index(context, block, gaps);
+    const std::optional<LogIndex> index =
+        find_log_version_index(context, block, entry.position.index, gaps);
     if (!index) {
       return {};
     }

@@ -22,10 +22,11 @@ IntervalSet list_allocated_log_blocks(const MemberContext& context, BlockRange b
 IntervalSet list_uncertain_log_blocks(const MemberContext& context, BlockRange blocks,
                                       IntervalSet gaps);
 
-// For each block, the index of the write that it resolves to, or 0 for a hole. Empty if the last
-// write of any block may lie in `gaps`, or in a base that a clone has yet to copy.
-std::vector<LogIndex> list_log_version_indexes(const MemberContext& context, BlockRange blocks,
-                                               IntervalSet gaps);
+// Doubt::previous_indexes for the write `entry`, which is in the stored tail or follows it. Empty
+// below cluster version 4, and if the previous write of any block may lie in `gaps`, or in a base
+// that a clone has yet to copy.
+std::vector<LogIndex> list_previous_indexes(const MemberContext& context, const LogEntry& entry,
+                                            IntervalSet gaps);
 
 // True if `block`, the stored data of the corrupt `version`, is the intact previous contents that a
 // doubtful write has kept.

@@ -217,18 +217,20 @@ void ReplicaLog::install_state(GroupState state) {
 }
 
 LogIndex ReplicaLog::find_first_skipped_index(const GroupState& state) const {
-  // A doubtful write may be undone, so its intact blocks must not become versions. A full list may
-  // have dropped its record.
-  const auto may_be_doubtful = [&](const LogEntry& entry) {
-    return entry.is_doubtful() || state.head.find_doubt(entry.position.index) != nullptr ||
+  // A doubtful write may be undone, so the blocks of its original must not become versions. A full
+  // list may have dropped its record.
+  const auto may_be_undone = [&](const LogEntry& entry) {
+    return !entry.is_doubtful() &&
            state.head.doubtful_writes.size() >= GroupHead::kMaxDoubtfulWriteCount;
   };
+  const std::vector<LogPosition> terms = state.list_known_terms();
   LogIndex end_index = get_applied_index() + 1;
   for (const LogEntry& entry : stored_.get_log_tail()) {
     const LogIndex index = entry.position.index;
-    const bool is_committed = state.find_term(index) == entry.position.term;
+    const bool is_committed =
+        index <= state.head.position.index && find_term(terms, index) == entry.position.term;
     if (index <= get_last_index() ? index > durable_index_
-                                  : index != end_index || may_be_doubtful(entry)) {
+                                  : index != end_index || may_be_undone(entry)) {
       break;
     }
     end_index = is_committed ? index + 1 : end_index;

@@ -100,7 +100,8 @@ class ReplicaLog {
   LogIndex find_first_skipped_index(const GroupState& state) const;
   // Skips to `state`, which is above the commit index and not in the log, and records the gap. It
   // first applies the stored entries that `state` shows to be committed, suspended ones included.
-  // If a suspended entry has the position of `state`, its successors stay.
+  // If a suspended entry has the position of `state`, its successors stay. Call
+  // prepare_tail_for_install() first.
   void install_state(GroupState state);
   // Clears Doubt::previous_indexes of the applied write at `index`.
   void release_previous_versions(LogIndex index);

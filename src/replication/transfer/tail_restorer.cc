@@ -5,6 +5,7 @@
 #include "base/rare_path.h"
 #include "replication/member/doubt_evidence.h"
 #include "replication/member/log_reader.h"
+#include "replication/member/suspended_tail.h"
 
 namespace steadydisk {
 
@@ -157,9 +158,7 @@ void TailRestorer::read_previous_data(const LogEntry& entry, bool are_gaps_fille
   const BlockRange blocks = entry.get_mutation()->blocks;
   const IntervalSet gaps = are_gaps_filled ? IntervalSet{} : context_.get_metadata().gaps;
   const bool is_certain = list_uncertain_log_blocks(context_, blocks, gaps).empty();
-  const std::vector<LogIndex> indexes = may_record_previous_indexes()
-                                            ? list_log_version_indexes(context_, blocks, gaps)
-                                            : std::vector<LogIndex>{};
+  const std::vector<LogIndex> indexes = list_previous_indexes(context_, entry, gaps);
   read_log_blocks(context_, blocks, lifetime_,
                   [this, entry, is_certain, indexes](std::optional<Buffer> data) {
                     if (is_certain && data) {
@@ -196,9 +195,8 @@ void TailRestorer::read_reverted_blocks(const LogEntry& entry, LogIndex snapshot
 
 LogEntry TailRestorer::make_substitute(LogEntry entry, std::optional<Buffer> previous_data,
                                        std::vector<LogIndex> previous_indexes) const {
-  auto& mutation = std::get<Mutation>(entry.operation);
   // The unreadable entry may itself be a substitute, whose silent voters must answer too.
-  Doubt doubt = mutation.doubt.value_or(Doubt{});
+  Doubt doubt = entry.get_mutation()->doubt.value_or(Doubt{});
   for (const MemberId member_id : doubt_.silent_voter_ids) {
     if (!doubt.names_voter(member_id)) {
       doubt.silent_voter_ids.push_back(member_id);
@@ -221,15 +219,8 @@ LogEntry TailRestorer::make_substitute(LogEntry entry, std::optional<Buffer> pre
   if (doubt.silent_spare.id == 0 && !is_spare_first_copy) {
     doubt.silent_spare = doubt_.silent_spare;
   }
-  doubt.has_previous_data = previous_data.has_value();
   doubt.previous_indexes = std::move(previous_indexes);
-  mutation.doubt = std::move(doubt);
-  mutation.data = previous_data
-                      ? std::move(*previous_data)
-                      : Buffer::allocate_zeroed(size_t{mutation.blocks.count} * kBlockSize);
-  mutation.checksums = compute_block_checksums(mutation.data);
-  mutation.uncorrectable_mask = static_cast<uint32_t>((uint64_t{1} << mutation.blocks.count) - 1);
-  return entry;
+  return make_doubtful_write(std::move(entry), std::move(doubt), std::move(previous_data));
 }
 
 void TailRestorer::finish_entry(LogEntry entry) {
