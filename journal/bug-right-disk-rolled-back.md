@@ -42,7 +42,7 @@ window is the same as in 0.2.1.
 
 An independent reading (by a model) added two conditions. An exempt voter keeps its old mark in its restart record until its check ends, so a
 second restart makes it rolled back, never intact. A merge drops the former mark, since a restored list can be too short. A restore without any merge can keep
-such a list, and an equally outdated recorded mark.
+such a list, which [two further rules](bug-restored-superseded-list.md) make harmless.
 
 ## Images that predate a volume
 
@@ -54,7 +54,8 @@ The manager saved marks every 3 s, so an image from just before a volume's creat
 `WrongDiskTest`, `RestartPolicyTest` and `model/former_disk.pml`. The model has two disks for each node, and fails without the wait of rule 2 or the list of rule 3.
 I expected it to need rule 4 too, but that takes a third image.
 
-`RightDisksServeNoOlderDataOnceTheOldImagesHaveVoted` also passes without the list, so only the model checks that.
+`RightDisksServeNoOlderDataOnceTheOldImagesHaveVoted` also passes without the list, since the former marks are dropped before the right disks return.
+`SupersededDiskTest.ListedVotersCountAsRolledBack` prevents that, and reads older data without the list.
 `VolumeStaysAttachedIfAllItsNodesStartOnOldImages` fails without the early save of the mark. The case with two old images and a silent third node
 does not, because a second rule covers it: while a node is silent, all three voters must lack the group. It fails once both are removed.
 

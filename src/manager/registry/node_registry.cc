@@ -10,7 +10,6 @@
 #include "control/file_identity.h"
 #include "manager/registry/failure_detector.h"
 #include "manager/registry/node_fault.h"
-#include "manager/registry/store_rollback.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/volume_copy.h"
 
@@ -377,7 +376,7 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
                                                  &proto::NodeRecord::Start::session_id) == 0;
   record.set_start_count(issue_start_count(record, request));
   if (is_new_session) {
-    record_rollback(record, request);
+    rollback_recorder_.record_start(record, request);
   }
   record.set_is_replaced(false);
   record.set_order_epoch(context_.state.get_writer().get_order_epoch());

@@ -5,6 +5,7 @@
 #include "manager/registry/node_batcher.h"
 #include "manager/registry/node_id_allocator.h"
 #include "manager/registry/registration.h"
+#include "manager/registry/store_rollback.h"
 #include "manager/server/leader_context.h"
 
 namespace steadydisk {
@@ -70,6 +71,7 @@ class NodeRegistry {
   NodeIdReclaimer id_reclaimer_{
       context_, [this](NodeState& first, NodeState& second) { exchange_node_ids(first, second); }};
   NodeIdAllocator id_allocator_{context_.state, id_reclaimer_};
+  RollbackRecorder rollback_recorder_{context_.state};
   Timer flush_timer_;
   proto::FromManager directory_update_;          // The changes since the last broadcast.
   std::optional<ControlFrame> directory_frame_;  // Of every node.

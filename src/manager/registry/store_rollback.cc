@@ -20,7 +20,7 @@ bool is_mark_lower(const proto::StoreMark& left, const proto::StoreMark& right) 
          std::pair(right.start_count(), right.journal_sequence());
 }
 
-void record_rollback(proto::NodeRecord& record, const proto::RegisterNode& request) {
+void RollbackRecorder::record_start(proto::NodeRecord& record, const proto::RegisterNode& request) {
   const bool is_rolled_back = is_mark_lower(request.restart_mark(), record.mark());
   if (is_rolled_back) {
     record.set_rollback_start_count(record.start_count());
@@ -34,8 +34,21 @@ void record_rollback(proto::NodeRecord& record, const proto::RegisterNode& reque
   }
   // At an earlier cluster version, a rolled-back voter does not wait for its record.
   if (is_rolled_back && request.cluster_version() > kPreviousVersion) {
+    drop_inherited_former_disks();
+    recorded_store_ids_.insert(record.store_id());
     *record.mutable_former_disk()->mutable_mark() = record.mark();
     record.mutable_former_disk()->set_end_start_count(record.start_count());
+  }
+}
+
+// An inherited list of superseded members may come from a backup. A group tolerates one stale list,
+// but a later restore could make the new one stale too.
+void RollbackRecorder::drop_inherited_former_disks() {
+  for (NodeState& node : state_.get_nodes()) {
+    if (node.record.has_former_disk() && !recorded_store_ids_.contains(node.record.store_id())) {
+      node.record.clear_former_disk();
+      state_.get_writer().put_record(node.record);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #include "replication/recovery/restart_check.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "replication/member/restart_record.h"
 #include "replication/spare/hedged_position.h"
@@ -175,12 +176,29 @@ void RestartCheck::start_second_round() {
       });
   minimum_term_ = has_primary_answered ? 0 : answers_.highest_term + 1;
   answers_.is_second_round = true;
+  repeat_round();
+}
+
+void RestartCheck::repeat_round() {
   ++nonce_;
   answers_.round_answers.clear();
   send_probes();
 }
 
+// A catalog restore can lose the record. Answers from after it show that no other voter was waiting
+// for its own record then, so no backup exempts the former disks of two voters that have voted.
+void RestartCheck::discard_answers_from_before_rollback_record() {
+  const RestartInputs::Store store = collect_inputs().store;
+  const bool awaits_record = store.record.is_rolled_back && store.is_former_disk_valid;
+  if (std::exchange(awaits_rollback_record_, awaits_record) && !awaits_record &&
+      !get_vote_floor()) {
+    decision_.floors = {};
+    repeat_round();
+  }
+}
+
 void RestartCheck::update_decision() {
+  discard_answers_from_before_rollback_record();
   const Instant now = context_.node.get_time();
   decision_ = decide_restart(collect_inputs(), now);
   if (decision_.needs_second_round) {

@@ -42,6 +42,8 @@ class RestartCheck {
   RestartInputs collect_inputs() const;
   void send_probes();
   void start_second_round();
+  void repeat_round();
+  void discard_answers_from_before_rollback_record();
   void update_decision();
 
   MemberContext& context_;
@@ -50,7 +52,8 @@ class RestartCheck {
   const std::optional<LogPosition> position_before_tear_;
   std::optional<Instant> comparison_time_;
   bool is_rollback_recorded_ = false;
-  Term minimum_term_ = 0;  // What the second round makes the voters promise.
+  bool awaits_rollback_record_ = false;  // As of the last decision.
+  Term minimum_term_ = 0;                // What the second round makes the voters promise.
   std::map<MemberId, Member> contacts_;
   RestartAnswers answers_;
   HedgeFloor hedge_floor_{context_};

@@ -1,4 +1,5 @@
-#include "sim/scenarios/cluster_fixture.h"
+#include "sim/scenarios/restore_evidence_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -134,6 +135,139 @@ TEST_F(WrongDiskTest, VolumeStaysAttachedIfItsOnlyCopyStartsLate) {
   world.run_for(15s);
   EXPECT_EQ(execute_request("list_volumes { name: 'new' }").value().volumes(0).gateway(),
             "gateway0");
+}
+
+// Nodes 0 and 1 run on old images, which alone may store a write. Their right disks then return,
+// while the catalog still has the former disks of both.
+class SupersededDiskTest : public RestoreEvidenceFixture {
+ protected:
+  SupersededDiskTest() : RestoreEvidenceFixture(3) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(RestoreEvidenceFixture::SetUp());
+    other_images_ = {get_node(0).get_disk().get_image(), get_node(1).get_disk().get_image()};
+    ASSERT_TRUE(write_all_chunks(2));
+    world.run_for(5s);
+  }
+
+  NodeHost& get_node(size_t index) { return *cluster.get_nodes()[index]; }
+  void exchange_disk(size_t index) {
+    NodeHost& node = get_node(index);
+    node.crash(CrashKind::kPowerLoss);
+    SimulatedDisk& disk = node.get_disk();
+    disk.restore_image(std::exchange(other_images_.at(index), disk.get_image()));
+    node.set_damaged(true);
+  }
+  void set_reports_blocked(size_t index, bool is_blocked) {
+    for (const auto& manager : cluster.get_managers()) {
+      world.get_network().set_link_blocked(get_node(index).get_name(), manager->get_name(),
+                                           is_blocked);
+    }
+  }
+  void set_third_voter_partitioned(size_t index, bool is_partitioned) {
+    world.get_network().set_partitioned(get_node(index).get_name(), get_node(2).get_name(),
+                                        is_partitioned);
+  }
+  // The catalog gets the image's mark, but its voter lacks the answer of node 2.
+  void start_old_image_without_vote(size_t index) {
+    exchange_disk(index);
+    set_third_voter_partitioned(index, true);
+    get_node(index).start();
+    world.run_for(10s);
+  }
+  int count_superseded_members() {
+    int member_count = 0;
+    for (const proto::NodeRecord& record : list_records<proto::NodeRecord>("node")) {
+      member_count += record.former_disk().superseded_member_ids_size();
+    }
+    return member_count;
+  }
+  // Returns whether the write is acknowledged. Stops the gateway and all nodes afterwards.
+  bool write_to_old_images() {
+    world.run_for(20s);
+    get_node(2).crash(CrashKind::kKill);
+    const bool is_acknowledged = write_chunk(0, 3);
+    volume.reset();
+    get_gateway(0).crash(CrashKind::kKill);
+    pending_count = 0;
+    errors.clear();
+    exchange_disk(0);
+    exchange_disk(1);
+    world.get_network().heal_partitions();
+    return is_acknowledged;
+  }
+  // Returns whether the volume serves. Older data fails the test.
+  bool start_right_disks_and_read() {
+    std::ranges::for_each(list_nodes(), &Host::start);
+    get_gateway(0).start();
+    world.run_for(30s);
+    if (get_status().unavailable_group_count() > 0) {
+      return false;
+    }
+    volume = open_export("v");
+    return verify_volume();
+  }
+
+ private:
+  std::array<SimulatedDisk::Image, 2> other_images_;
+};
+
+TEST_F(SupersededDiskTest, ListedVotersCountAsRolledBack) {
+  for (const int index : {0, 1}) {
+    start_old_image_without_vote(index);
+    set_third_voter_partitioned(index, false);
+    ASSERT_TRUE(world.run_until([&] { return count_superseded_members() > index; }, 20s));
+    set_reports_blocked(index, true);  // The manager never learns that the voter has caught up.
+    world.run_for(20s);
+  }
+  ASSERT_TRUE(write_to_old_images());
+  ASSERT_EQ(count_superseded_members(), 2);
+  EXPECT_FALSE(start_right_disks_and_read());
+}
+
+// Node 0 has the answer of the right disk of node 1, but is listed only after the backup.
+TEST_F(SupersededDiskTest, RestoreOfTwoEmptyListsYieldsNoOlderData) {
+  start_old_image_without_vote(0);
+  set_reports_blocked(0, true);
+  set_third_voter_partitioned(0, false);
+  world.run_for(10s);
+  start_old_image_without_vote(1);
+  ASSERT_EQ(count_superseded_members(), 0);
+  take_backup();
+  world.get_network().heal_partitions();
+  write_to_old_images();
+  start_restore();
+  EXPECT_TRUE(start_right_disks_and_read());
+}
+
+// The first restore leaves a stale list for node 0, and the second one for node 1.
+TEST_F(SupersededDiskTest, TwoRestoresOfOneEmptyListEachYieldNoOlderData) {
+  start_old_image_without_vote(0);
+  take_backup();
+  set_third_voter_partitioned(0, false);
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  set_reports_blocked(0, true);
+  start_restore();
+  wait_for_merge();
+
+  start_old_image_without_vote(1);
+  take_backup();
+  set_third_voter_partitioned(1, false);
+  ASSERT_TRUE(write_to_old_images());
+  start_restore();
+  EXPECT_FALSE(start_right_disks_and_read());
+}
+
+TEST_F(SupersededDiskTest, RightDisksServeAfterALeaderChangeBetweenTwoOldImages) {
+  start_old_image_without_vote(0);
+  for (const auto& manager : cluster.get_managers()) {
+    manager->crash(CrashKind::kKill);
+    manager->start();
+  }
+  world.run_for(10s);
+  start_old_image_without_vote(1);
+  ASSERT_FALSE(write_to_old_images());
+  run_expected_failure([&] { EXPECT_TRUE(start_right_disks_and_read()); });
 }
 
 }  // namespace
