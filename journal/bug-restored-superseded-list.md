@@ -32,12 +32,12 @@ A backup from before an image's first saved heartbeat still has R's mark. R is t
 
 | | Execution 1 | Execution 2 |
 | --- | --- | --- |
-| After the backup | B runs on an image, catches up, and acknowledges `w` with A. C does not hear of `w`. | The same, but `w` is never sent. |
-| Then | All hosts lose power. etcd is restored, and B gets its right disk back. | The same |
-| Then | Every host but A starts, and the guest reads the block. | The same |
+| After the backup | A and B catch up on images, and acknowledge `w`. All hosts then lose power. | All hosts lose power. |
+| Then | etcd is restored, and A and B get their right disks back. | Nothing |
+| Then | Every host but C starts, and the guest reads the block. | The same |
 
-All running hosts have equal disks, so they cannot tell whether `w` exists. They could only refuse in both, if something showed that the image had run. Nothing does if the voter that returns beside B is also on a disk from before the backup:
-those two disks and etcd then equal those after a power loss at the time of the backup, after which the group must serve without its third voter. `catalog restore` adds no knowledge of the image either.
+A, B and etcd can have the same bytes in both, since each has returned to its contents from the time of the backup. Execution 2 has no disk fault, so the group must serve without C, and in execution 1 that returns older data.
+`catalog restore` adds no knowledge of the image either.
 
 A backup can also have O's registration without its heartbeat. That equals the catalog after the delayed registration of an earlier, dead process of R itself, which has the same old mark. No disk has failed then, so R must count as intact.
 
