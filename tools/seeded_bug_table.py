@@ -130,7 +130,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         Edit("store/recovery.cc", "torn_write_detector_->is_torn(id, entry.position)", "id != 0"),
     ],
     "substitute_is_readable": [
-        Edit("replication/transfer/tail_restorer.cc",
+        Edit("replication/member/suspended_tail.cc",
              "  return entry;",
              "mutation.uncorrectable_mask = 0; mutation.doubt = {}; return entry;"),
     ],
