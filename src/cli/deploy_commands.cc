@@ -13,6 +13,7 @@ struct DeployArguments {
   std::string path;
   std::vector<std::string> control_hosts;
   NodeDescription node;
+  std::vector<std::string> devices;
   GatewayDescription gateway;
   FrontendDescription frontend;
   FormatOptions format;
@@ -44,7 +45,17 @@ Result<> run_join_node(const CommandContext& context, DeployArguments& arguments
   NodeDescription& node = arguments.node;
   node.host = node.host.empty() ? node.name : node.host;
   node.address = node.address.empty() ? node.host : node.address;
-  return add_node(arguments.path, node).map([&](const HostSetup& setup) {
+  if (node.port + arguments.devices.size() - 1 > UINT16_MAX) {
+    return make_error(ErrorCode::kInvalidArgument, "{} devices need ports above {} from --port {}",
+                      arguments.devices.size(), UINT16_MAX, node.port);
+  }
+  std::vector<NodeDescription> nodes(arguments.devices.size(), node);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index].name += nodes.size() == 1 ? "" : fmt::format("-{}", index + 1);
+    nodes[index].port = static_cast<uint16_t>(node.port + index);
+    nodes[index].device = arguments.devices[index];
+  }
+  return add_nodes(arguments.path, nodes).map([&](const HostSetup& setup) {
     print_setups(context, {setup});
   });
 }
@@ -97,7 +108,8 @@ void add_deploy_commands(CLI::App& app, CommandContext& context) {
       app, "init", "Create the certificates and configuration of a new cluster", run_init);
   CLI::App& join =
       add_command_group(app, "join", "Create the certificate and configuration of a daemon");
-  CLI::App* node = add_command(join, "node", "Add a storage node", run_join_node);
+  CLI::App* node =
+      add_command(join, "node", "Add a storage node for each device of a host", run_join_node);
   CLI::App* gateway = add_command(join, "gateway", "Add a gateway", run_join_gateway);
   CLI::App* api = add_command(join, "api", "Add a server of the gRPC API",
                               run_join_frontend<FrontendDescription::Kind::kApi>);
@@ -116,8 +128,11 @@ void add_deploy_commands(CLI::App& app, CommandContext& context) {
       ->allow_extra_args(false);
 
   node->add_option("NAME", arguments->node.name, "Unique among the nodes")->required();
-  node->add_option("--device", arguments->node.device, "The formatted file or block device")
+  node->add_option("--device", arguments->devices,
+                   "The formatted file or block device. If repeated, the nodes are NAME-1, NAME-2 "
+                   "and so on, with consecutive ports")
       ->type_name("PATH")
+      ->allow_extra_args(false)
       ->required();
   node->add_option("--host", arguments->node.host,
                    "The machine, and the failure domain; default: NAME");

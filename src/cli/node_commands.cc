@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/node_table.h"
 #include "cli/unit_options.h"
+#include "config/label.h"
 
 namespace steadydisk {
 namespace {
@@ -13,6 +14,8 @@ constexpr int kPollsPerProgressLine = 10;
 
 struct NodeArguments {
   std::vector<std::string> names;
+  std::string host;
+  std::string rack;
   Duration duration = 1h;
   bool is_wait_skipped = false;
   bool is_forced = false;
@@ -100,23 +103,7 @@ Result<> run_remove(const CommandContext& context, const NodeArguments& argument
   });
 }
 
-Result<> run_confirm_move(const CommandContext& context, const NodeArguments& given_arguments) {
-  NodeArguments arguments = given_arguments;
-  if (arguments.selects_all_copies) {
-    const Result<proto::ClusterStatus> status = context.fetch_status();
-    if (!status) {
-      return tl::unexpected(status.error());
-    }
-    for (const proto::NodeInfo& node : status->nodes()) {
-      if (node.has_unconfirmed_copy()) {
-        arguments.names.push_back(node.name());
-      }
-    }
-    if (arguments.names.empty()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "no copied store is waiting; start the nodes first");
-    }
-  }
+Result<> run_confirm_move(const CommandContext& context, const NodeArguments& arguments) {
   return change_nodes(context, arguments, proto::ChangeNodes::CONFIRM_MOVE).map([&] {
     print_changed_names(context.is_json, "confirmed", arguments.names, "node");
   });
@@ -135,6 +122,43 @@ Result<> run_ok_to_stop(const CommandContext& context, const NodeArguments& argu
   });
 }
 
+// Resolves --host, --rack or --all to `names`.
+Result<NodeArguments> select_nodes(const CommandContext& context, NodeArguments arguments) {
+  if (!arguments.names.empty()) {
+    return arguments;
+  }
+  const bool is_host = !arguments.host.empty();
+  const char* key = is_host ? "host" : "rack";
+  std::string& label = is_host ? arguments.host : arguments.rack;
+  Result<proto::ClusterStatus> status =
+      normalize_label(key, label).and_then([&] { return context.fetch_status(); });
+  if (!status) {
+    return tl::unexpected(status.error());
+  }
+  sort_by_name(*status->mutable_nodes());
+  for (const proto::NodeInfo& node : status->nodes()) {
+    if (arguments.selects_all_copies ? node.has_unconfirmed_copy()
+                                     : (is_host ? node.host() : node.rack()) == label) {
+      arguments.names.push_back(node.name());
+    }
+  }
+  if (!arguments.names.empty()) {
+    return arguments;
+  }
+  if (arguments.selects_all_copies) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no copied store is waiting; start the nodes first");
+  }
+  return make_error(ErrorCode::kNotFound, "no node has the {} label '{}'", key, label);
+}
+
+template <auto kRunCommand>
+Result<> run_on_selected_nodes(const CommandContext& context, const NodeArguments& arguments) {
+  return select_nodes(context, arguments).and_then([&](const NodeArguments& selected) {
+    return kRunCommand(context, selected);
+  });
+}
+
 }  // namespace
 
 void add_node_commands(CLI::App& group, CommandContext& context) {
@@ -142,21 +166,31 @@ void add_node_commands(CLI::App& group, CommandContext& context) {
   const auto add_command = context.bind_command_group(group, arguments);
 
   add_command("list", "List the nodes", run_list).footer("");
-  CLI::App& drain = add_command("drain", "Move every copy off nodes", run_drain);
-  CLI::App& maintenance = add_command(
-      "maintenance", "Prepare nodes for a short stop that starts no rebuild", run_maintenance);
-  CLI::App& resume = add_command("resume", "End a drain or maintenance", run_resume);
+  CLI::App& drain =
+      add_command("drain", "Move every copy off nodes", run_on_selected_nodes<run_drain>);
+  CLI::App& maintenance =
+      add_command("maintenance", "Prepare nodes for a short stop that starts no rebuild",
+                  run_on_selected_nodes<run_maintenance>);
+  CLI::App& resume =
+      add_command("resume", "End a drain or maintenance", run_on_selected_nodes<run_resume>);
   CLI::App& remove = add_command("remove", "Remove nodes that hold no copy", run_remove);
   CLI::App& confirm_move =
       add_command("confirm-move", "Declare that a store stopped for good before it was copied",
-                  run_confirm_move);
-  CLI::App& ok_to_stop = add_command(
-      "ok-to-stop", "Fail unless every group keeps two copies without these nodes", run_ok_to_stop);
+                  run_on_selected_nodes<run_confirm_move>);
+  CLI::App& ok_to_stop =
+      add_command("ok-to-stop", "Fail unless every group keeps two copies without these nodes",
+                  run_on_selected_nodes<run_ok_to_stop>);
 
-  for (CLI::App* command : {&drain, &maintenance, &resume, &remove, &ok_to_stop}) {
-    command->footer("");
-    command->add_option("NAME", arguments->names)->required()->check(make_name_validator());
+  for (CLI::App* command : {&drain, &maintenance, &resume, &ok_to_stop}) {
+    CLI::Option_group& nodes = *command->footer("")->add_option_group("Nodes");
+    nodes.add_option("NAME", arguments->names)->check(make_name_validator());
+    nodes.add_option("--host", arguments->host, "Every node of this host")
+        ->check(make_name_validator());
+    nodes.add_option("--rack", arguments->rack, "Every node of this rack")
+        ->check(make_name_validator());
+    nodes.require_option(1);
   }
+  remove.footer("")->add_option("NAME", arguments->names)->required()->check(make_name_validator());
   CLI::Option_group& copies = *confirm_move.footer("")->add_option_group("Nodes");
   copies.add_option("NAME", arguments->names)->check(make_name_validator());
   copies.add_flag("--all", arguments->selects_all_copies,

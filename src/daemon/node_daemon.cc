@@ -157,6 +157,8 @@ void NodeDaemon::add_settings(SettingTable& table) {
                     "Shortest time for one verification of all data");
   table.add_setting("memory_budget", node.memory.budget_bytes,
                     "Memory for the whole process; default: derived from the device's size");
+  table.add_setting("host_node_count", node.memory.host_node_count,
+                    "The nodes that share this host's memory by default; default: 1");
   table.add_setting("log_cache_size", node.log_cache_bytes,
                     "Memory for entries that lagging copies have yet to receive");
   table.add_setting("device_profile", device_profile,

@@ -3,6 +3,8 @@
 #include <fmt/ostream.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
+#include <iterator>
 #include <regex>
 #include <set>
 
@@ -171,14 +173,17 @@ Result<> check_unique(const fs::path& directory, const std::string& host, const 
   return {};
 }
 
+bool is_node_config(const fs::path& path) {
+  return path.extension() == ".toml" && path.filename().string().starts_with("node-");
+}
+
 // One machine under two host labels could hold two copies of a group, and two nodes of one host
 // cannot share a device or a port.
 Result<> check_other_nodes(const fs::path& directory, const NodeDescription& node) {
   std::error_code error;
   for (const auto& entry : fs::recursive_directory_iterator(directory / "hosts", error)) {
     const fs::path& path = entry.path();
-    if (path.extension() != ".toml" || !path.filename().string().starts_with("node-") ||
-        path.stem() == "node-" + node.name) {
+    if (!is_node_config(path) || path.stem() == "node-" + node.name) {
       continue;
     }
     try {
@@ -225,6 +230,50 @@ Result<HostSetup> add_daemon(const fs::path& directory, const std::string& host,
       });
 }
 
+Result<> check_node(const fs::path& directory, const NodeDescription& node) {
+  if (!node.device.starts_with('/')) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "device {:?} must be an absolute path on the node's host", node.device);
+  }
+  return check_name("name", node.name)
+      .and_then([&] { return node.rack.empty() ? Result<>() : check_name("rack", node.rack); })
+      .and_then([&] { return check_unique(directory, node.host, "node-" + node.name, node.name); })
+      .and_then([&] { return check_other_nodes(directory, node); });
+}
+
+Result<HostSetup> add_node(const fs::path& directory, const NodeDescription& node) {
+  toml::table config{{"name", node.name},
+                     {"host", node.host},
+                     {"listen", format_address(node.address, node.port)},
+                     {"device", node.device}};
+  if (!node.rack.empty()) {
+    config.insert("rack", node.rack);
+  }
+  return add_daemon(directory, node.host, "node-" + node.name,
+                    {PeerRole::kNode, node.name, {node.address}}, config,
+                    {"steadydisk-node@" + node.name});
+}
+
+// Edits the text, because a TOML round trip would drop the operator's comments.
+Result<> update_host_node_count(const fs::path& host_directory) {
+  std::error_code error;
+  std::vector<fs::path> paths;
+  std::ranges::copy_if(fs::directory_iterator(host_directory, error), std::back_inserter(paths),
+                       is_node_config);
+  Result<> result;
+  for (const fs::path& path : paths) {
+    result =
+        result.and_then([&] { return read_file(path); }).and_then([&](const std::string& text) {
+          const std::string other_lines = std::regex_replace(
+              "\n" + text, std::regex("\n[ \t]*host_node_count[ \t]*=[^\n]*"), "");
+          return replace_file(path, paths.size() == 1 ? other_lines.substr(1)
+                                                      : fmt::format("host_node_count = {}{}",
+                                                                    paths.size(), other_lines));
+        });
+  }
+  return result;
+}
+
 }  // namespace
 
 Result<std::vector<HostSetup>> create_deployment(const fs::path& directory,
@@ -256,25 +305,24 @@ Result<std::vector<HostSetup>> create_deployment(const fs::path& directory,
   return result.map([&] { return setups; });
 }
 
-Result<HostSetup> add_node(const fs::path& directory, const NodeDescription& node) {
-  if (!node.device.starts_with('/')) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "device {:?} must be an absolute path on the node's host", node.device);
-  }
-  toml::table config{{"name", node.name},
-                     {"host", node.host},
-                     {"listen", format_address(node.address, node.port)},
-                     {"device", node.device}};
-  if (!node.rack.empty()) {
-    if (Result<> result = check_name("rack", node.rack); !result) {
-      return tl::unexpected(result.error());
+Result<HostSetup> add_nodes(const fs::path& directory, const std::vector<NodeDescription>& nodes) {
+  Result<> result;
+  std::set<fs::path> devices;
+  for (const NodeDescription& node : nodes) {
+    if (!devices.insert(fs::path(node.device).lexically_normal()).second) {
+      return make_error(ErrorCode::kInvalidArgument, "device {} is given twice", node.device);
     }
-    config.insert("rack", node.rack);
+    result = result.and_then([&] { return check_node(directory, node); });
   }
-  return check_other_nodes(directory, node).and_then([&] {
-    return add_daemon(directory, node.host, "node-" + node.name,
-                      {PeerRole::kNode, node.name, {node.address}}, config,
-                      {"steadydisk-node@" + node.name});
+  HostSetup setup{nodes.front().host, directory / "hosts" / nodes.front().host};
+  for (const NodeDescription& node : nodes) {
+    result =
+        result.and_then([&] { return add_node(directory, node); }).map([&](const HostSetup& added) {
+          setup.units.push_back(added.units.front());
+        });
+  }
+  return result.and_then([&] { return update_host_node_count(setup.directory); }).map([&] {
+    return setup;
   });
 }
 

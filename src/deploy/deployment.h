@@ -51,7 +51,9 @@ Result<std::vector<HostSetup>> create_deployment(const std::filesystem::path& di
                                                  const std::vector<ControlHost>& control_hosts);
 
 // These fail if the deployment has that name already.
-Result<HostSetup> add_node(const std::filesystem::path& directory, const NodeDescription& node);
+// `nodes` are on one host. Each node of that host, also an earlier one, gets its host_node_count.
+Result<HostSetup> add_nodes(const std::filesystem::path& directory,
+                            const std::vector<NodeDescription>& nodes);
 Result<HostSetup> add_gateway(const std::filesystem::path& directory,
                               const GatewayDescription& gateway);
 Result<HostSetup> add_frontend(const std::filesystem::path& directory,

@@ -23,14 +23,18 @@ uint64_t MemoryBudget::count_excess_bytes(uint64_t object_bytes, const PoolUsage
 }
 
 Result<MemoryBudget> plan_memory_budget(const MemoryOptions& options, const Geometry& geometry) {
+  if (options.host_node_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "host_node_count must be at least 1");
+  }
   const uint64_t fixed_bytes = options.process_bytes + geometry.journal.block_count * kBlockSize +
                                CheckpointReplay::get_max_memory_bytes(geometry) +
                                Checkpointer::get_max_queue_bytes(geometry);
   const uint64_t default_bytes =
       fixed_bytes + kDefaultBaseMapBytes + geometry.slot_count * kDefaultMapBytesPerSlot;
-  const uint64_t total_bytes = options.budget_bytes != 0
-                                   ? options.budget_bytes
-                                   : std::min(default_bytes, options.host_bytes);
+  const uint64_t total_bytes =
+      options.budget_bytes != 0
+          ? options.budget_bytes
+          : std::min(default_bytes, options.host_bytes / options.host_node_count);
   if (const uint64_t needed_bytes = std::max(total_bytes, fixed_bytes + kMinMapBytes);
       needed_bytes > options.host_bytes) {
     return make_error(
@@ -40,8 +44,10 @@ Result<MemoryBudget> plan_memory_budget(const MemoryOptions& options, const Geom
   }
   if (total_bytes < fixed_bytes + kMinMapBytes) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "memory_budget is {} MiB, but a node with this device needs at least {} MiB",
-                      total_bytes >> 20, ((fixed_bytes + kMinMapBytes) >> 20) + 1);
+                      "memory_budget is {} MiB, but a node with this device needs at least {} MiB "
+                      "(host_node_count={})",
+                      total_bytes >> 20, ((fixed_bytes + kMinMapBytes) >> 20) + 1,
+                      options.host_node_count);
   }
   return MemoryBudget{total_bytes, total_bytes - fixed_bytes};
 }

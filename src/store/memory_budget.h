@@ -11,12 +11,14 @@ struct Geometry;
 struct PoolUsage;
 
 struct MemoryOptions {
-  // For the whole process. Zero selects one that suits the device, up to `host_bytes`.
+  // For the whole process. Zero selects one that suits the device, up to an equal share of
+  // `host_bytes` for each of the host's nodes.
   uint64_t budget_bytes = 0;
   // The host's memory, or the cgroup's limit if that is less.
   uint64_t host_bytes = std::numeric_limits<uint64_t>::max();
   // The part of the budget that the process needs outside the store.
   uint64_t process_bytes = 0;
+  uint64_t host_node_count = 1;
 };
 
 struct MemoryBudget {

@@ -8,6 +8,7 @@ import shutil
 import socket
 import ssl
 import subprocess
+import tomllib
 import urllib.request
 from pathlib import Path
 from typing import Callable
@@ -264,6 +265,47 @@ def test_init_and_join_refuse_bad_input(tmp_path):
     join_third = ["join", "node", deployment, "third", "--host", "b", "--device"]
     assert_failure(run_failing(*join_third, "/dev//other", "--port", 7103), "device", "node-second")
     assert_failure(run_failing(*join_third, "/dev/third"), "node-first.toml", "--port")
+    for devices, port, cause in ((["/dev/x", "/dev//x"], 7103, "given twice"),
+                                 (["/dev/x", "/dev/other"], 7103, "node-second"),
+                                 (["/dev/x", "/dev/y"], 7100, "--port"),
+                                 (["/dev/x", "/dev/y"], 65535, "--port")):
+        assert_failure(run_failing(*join_third, devices[0], "--device", devices[1], "--port", port),
+                       cause)
+    assert list(deployment.rglob("node-third*")) == []
+
+
+def test_nodes_of_one_host_join_together_and_share_its_memory(
+        tmp_path: Path, start_process: Starter, start_etcd: Starter) -> None:
+    cluster = Cluster(tmp_path / "deployment")
+    hosts = create_deployment(cluster.directory)
+    etc = cluster.directory / "hosts/host-1"
+    devices = [tmp_path / f"{index}.data" for index in range(3)]
+    for device in devices:
+        run_steadydisk("format", device, "--size", "64MiB")
+    join_node = ["join", "node", "--address", hosts["host-1"]]
+    result = run_steadydisk(*join_node, "--device", devices[0], "--device", devices[1],
+                            cluster.directory, "host-1", "--json")
+    assert json.loads(result.stdout)[0]["units"] == [
+        "steadydisk-node@host-1-1", "steadydisk-node@host-1-2"]
+    with (etc / "node-host-1-1.toml").open("a") as config:
+        config.write("# A comment\n")
+    run_steadydisk(*join_node, cluster.directory, "host-1-3", "--host", "host-1", "--port", 7103,
+                   "--device", devices[2])
+    assert "# A comment" in (etc / "node-host-1-1.toml").read_text()
+
+    # With this count, the share of any machine's memory is too small for a node.
+    assert_failure(run_steadydisk("node", "--config", etc / "node-host-1-1.toml",
+                                  "--host-node-count", 1 << 30, check=False),
+                   "memory_budget is 0 MiB")
+    for path in etc.glob("node-*.toml"):
+        assert tomllib.loads(path.read_text())["host_node_count"] == 3
+        start_process(path.stem, BINARY, "node", "--config", path)
+    for host in hosts:
+        start_etcd(host, ETCD_DATA_DIR=str(tmp_path / f"etcd-{host}"))
+    start_process("manager", BINARY, "manager", "--config", etc / "manager.toml",
+                  "--audit-log", tmp_path / "audit.log")
+    wait_until(lambda: cluster.run_command("node", "ok-to-stop", "--host", "host-1", check=False)
+               .stdout == "ok to stop host-1-1, host-1-2, host-1-3\n", "the nodes have joined")
 
 
 @pytest.mark.parametrize("offset", [1080, 64 * MIB - 8192])

@@ -3,11 +3,12 @@
 import contextlib
 import shutil
 import signal
+from typing import Callable
 
 from faults.checker import report_violations
 from faults.continuous import make_recorder
 from faults.history import DISCONNECTED, OK, Request, load_history
-from support.cluster import assert_failure, run_steadydisk, wait_until
+from support.cluster import Cluster, assert_failure, run_steadydisk, wait_until
 
 
 @contextlib.contextmanager
@@ -33,6 +34,34 @@ def is_ok_to_stop(cluster, name):
 def stop_process(cluster, name):
     cluster.signal_process(name, signal.SIGTERM)
     wait_until(lambda: cluster.get_pids()[name] is None, f"{name} has exited")
+
+
+def test_rack_restarts_and_host_drains_without_a_failed_request(
+        make_cluster: Callable[[], Cluster]) -> None:
+    cluster = make_cluster()
+    run_steadydisk("cluster", "up", cluster.directory, "--nodes", 8, "--nodes-per-host", 2,
+                   "--racks", 4, "--capacity", "384MiB")
+    with check_load(cluster) as recorder:
+        assert_failure(cluster.run_command("node", "drain", "--rack", "none", check=False),
+                       "no node has the rack label 'none'")
+        for selection in ([], ["node-0", "--host", "host-1"], ["--host", ""]):
+            assert cluster.run_command("node", "drain", *selection, check=False).returncode != 0
+        cluster.run_command("node", "maintenance", "--rack", "rack-1")
+        names = [name for name, node in get_nodes(cluster).items() if node["mode"] != "active"]
+        assert names == ["node-2", "node-3"]
+        recorder.retry_command("node", "ok-to-stop", "--rack", "rack-1")
+        for name in names:
+            stop_process(cluster, name)
+        recorder.wait_for_writes()
+        assert_failure(cluster.run_command("node", "ok-to-stop", "--host", "host-0", check=False),
+                       "without node-0, node-1")
+        for name in names:
+            cluster.start_process(name)
+        cluster.run_command("node", "resume", "--rack", "rack-1")
+        recorder.wait_until_healthy()
+        cluster.run_command("node", "drain", "--host", "host-3", "--no-wait")
+        assert [name for name, node in get_nodes(cluster).items()
+                if node["mode"] != "active"] == ["node-6", "node-7"]
 
 
 def test_rolling_restart_of_every_process_fails_no_request(make_cluster):
