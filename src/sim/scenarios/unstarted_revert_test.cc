@@ -10,15 +10,17 @@ class UnstartedRevertTest : public RestoreEvidenceFixture {
   UnstartedRevertTest() : RestoreEvidenceFixture(/*node_count=*/8) {}
 
   // Leaves the records of a manager that has crashed in the first phase of a revert of group "g".
-  void restart_managers_with_prepared_grant() {
+  void restart_managers_with_prepared_grant(uint64_t snapshot_epoch = 1) {
     for (const auto& manager : cluster.get_managers()) {
       manager->crash(CrashKind::kKill);
     }
     world.run_for(1s);
+    const uint64_t min_grant = 1 + std::ranges::max(list_records<proto::VolumeRecord>("volume"), {},
+                                                    &proto::VolumeRecord::grant)
+                                       .grant();
     for (proto::VolumeRecord& record : list_records<proto::VolumeRecord>("volume")) {
       if (record.consistency_group() == "g") {
-        set_revert_prepared(record, /*min_grant=*/1, /*revert_id=*/7, /*snapshot_epoch=*/1,
-                            kNewestVersion);
+        set_revert_prepared(record, min_grant, /*revert_id=*/7, snapshot_epoch, kNewestVersion);
         record.set_is_fence_pending(true);
         put_record(record);
       }
@@ -46,6 +48,30 @@ TEST_F(UnstartedRevertTest, SilentNodesWithoutACopyBlockNoRequest) {
   EXPECT_TRUE(execute_request("create_snapshots { consistency_group: 'g' snapshot: 's' }"));
   EXPECT_TRUE(attach_volume("a"));
   EXPECT_TRUE(attach_volume("b"));
+}
+
+TEST_F(UnstartedRevertTest, RestoreRevertsNoVolumeThatALaterRequestHasOmitted) {
+  ASSERT_TRUE(execute_request(
+      "create_volumes { names: ['a', 'b', 'c'] size_bytes: 4194304 consistency_group: 'g' }"));
+  ASSERT_TRUE(execute_request("create_snapshots { consistency_group: 'g' snapshot: 's' }"));
+  const uint64_t epoch =
+      execute_request("list_snapshots { volume: 'c' }").value().snapshots(0).epoch();
+  ASSERT_TRUE(attach_volume("c"));
+  volume = open_export("c");
+  ASSERT_TRUE(write_all_chunks(2));
+  detach_volume("c");
+  take_backup();
+  restart_managers_with_prepared_grant(epoch);
+  world.run_for(10s);
+  ASSERT_TRUE(
+      execute_request("revert_volumes { names { volume: 'a' snapshot: 's' } "
+                      "names { volume: 'b' snapshot: 's' } }"));
+  world.run_for(10s);
+  mark_backup();
+  ASSERT_NO_FATAL_FAILURE(restore_backup());
+  world.run_for(10s);
+  ASSERT_TRUE(attach_volume("c"));
+  run_expected_failure([&] { EXPECT_TRUE(verify_export("c", 2)); });
 }
 
 TEST_F(UnstartedRevertTest, VolumeWithoutAQuorumDoesNotBlockASnapshotOfItsPeer) {
