@@ -47,4 +47,29 @@ writes is 1% above its target, and yielding gains 0.3 ms instead of 0.4. Those t
 a congested device's wait, remain as expected failures. A congested device now gets eight batches instead of four, which
 are as many writes as before.
 
-**What remains.** A device that garbles a sector during a power loss can still leave an inline entry unreadable.
+## A sector that the power loss garbles
+
+An inline record whose sectors are all new, except for a garbled one, has no older contents to prove its tear. The disk equals one on which an acknowledged record
+has lost that sector before its slots were flushed. No rule can separate the two, so the record must be readable in both.
+
+**Rule.** From format version 4, an inline record is two copies of its payload, its data, and P parity sectors, which fill its last block. P is at least 1, and one more for each
+64 data sectors. Sector n belongs to class n mod P, and the pieces of each class XOR to zero. Recovery rebuilds a piece that is not current if all others of its class are. Below version 4 nothing is inline,
+because 0.2.1 cannot read the parity.
+
+**Safety.** The proof of a tear is unchanged: only a sector with intact older contents shows that a record never completed. Parity only turns unreadable records into readable ones.
+Each sector that it uses validates its own generation, position and number, and a position is written once in a generation, so a rebuilt piece is the one that was written. The entry's
+block checksums verify it again. A record that was never acknowledged may thus take effect, which it also could before.
+
+| The record's sectors | Result |
+| --- | --- |
+| At most one of each class is not current, as with any one sector or any P adjacent ones | Readable |
+| Otherwise, and one has older contents | Torn, and removed |
+| Otherwise | Damaged, like a device fault. The entry stays and is repaired, or is in doubt. Older data is never returned. |
+
+A lone 8 KiB write has P = 4 in the same 12 KiB as before, in place of four of the payload's six copies.
+
+| Rejected | Because |
+| --- | --- |
+| Call a garbled last record torn | It drops an acknowledged write whose sector has rotted. |
+| Eight parity sectors, for a garbled block of 4 KiB | A lone write would cost 3 device bytes per byte instead of 2.5. An ordinary record of one block does not survive that either. |
+| Reed-Solomon | It would cover any P sectors, but needs a library, and a power loss interrupts a write at one place. |

@@ -14,7 +14,7 @@ using BufferList = absl::InlinedVector<Buffer, 2>;
 
 // A fixed-size block device. Offsets, sizes and buffer addresses are multiples of
 // kDeviceBlockSize. Concurrent operations complete in any order. After a power loss, each 512-byte
-// sector of a write that was not yet durable holds either its old or its new contents.
+// sector of a write that was not yet durable holds its old or its new contents, or is garbled.
 // Destroying the device cancels its callbacks; buffers stay referenced until the I/O has ended.
 class Device {
  public:
@@ -30,6 +30,9 @@ class Device {
   virtual ~Device() = default;
 
   virtual uint64_t get_size() const = 0;
+  // Names the lock that this object holds. No two open devices have the same storage and lock id,
+  // but another path to that storage has another lock.
+  virtual uint64_t get_lock_id() const { return 0; }
   virtual void read(uint64_t offset, Buffer destination, Completion on_done) = 0;
   // Writes the concatenation of `buffers` as one device operation.
   virtual void write(uint64_t offset, BufferList buffers, Durability durability,

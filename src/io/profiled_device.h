@@ -38,6 +38,7 @@ class ProfiledDevice final : public Device {
   void set_hung(bool is_hung);
 
   uint64_t get_size() const override { return device_->get_size(); }
+  uint64_t get_lock_id() const override { return device_->get_lock_id(); }
   void read(uint64_t offset, Buffer destination, Completion on_done) override;
   void write(uint64_t offset, BufferList buffers, Durability durability,
              Completion on_done) override;

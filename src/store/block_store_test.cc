@@ -287,6 +287,7 @@ class LargeStoreTest : public StoreFixture {
 TEST_F(LargeStoreTest, LoneWritesCostAtMost160PercentAlsoAfterSnapshot) {
   constexpr uint32_t kWriteCount = 10000;
   for (SnapshotEpoch epoch = 1; epoch <= 2; ++epoch) {
+    const Duration start_time = world.get_elapsed_time();
     const StoreStatistics before = store->get_statistics();
     for (uint32_t count = 0; count < kWriteCount; ++count) {
       commit_operation(make_write({count * 2, 2}, epoch));
@@ -297,7 +298,9 @@ TEST_F(LargeStoreTest, LoneWritesCostAtMost160PercentAlsoAfterSnapshot) {
         (kWriteCount * 2 * kBlockSize);
     RecordProperty(fmt::format("write_amplification_{}", epoch), std::to_string(ratio));
     EXPECT_LE(ratio, 1.6);
-    EXPECT_EQ(after.device_read_bytes, before.device_read_bytes);
+    const uint64_t renewal_count =
+        1 + (world.get_elapsed_time() - start_time) / DeviceLease::kDuration;
+    EXPECT_LE(after.device_read_bytes, before.device_read_bytes + renewal_count * kBlockSize);
     commit_operation(SnapshotUpdate{epoch, {{1, epoch + 1}}});
   }
   ASSERT_TRUE(restart_store());

@@ -27,7 +27,10 @@ class DeviceBlockStore final : public BlockStore {
   void sync(Callback<> on_durable) override { core_->journal->sync(std::move(on_durable)); }
 
   void scrub_metadata() override { core_->metadata_scrubber->start_scrub(); }
-  void probe_device() override { core_->device.get_probe().run_tick(); }
+  void probe_device() override {
+    core_->device.get_probe().run_tick();
+    core_->device.get_lease().renew_lease();
+  }
 
   size_t get_pending_bytes() const override { return core_->journal->get_pending_bytes(); }
   Duration get_device_delay() const override {

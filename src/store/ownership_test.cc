@@ -5,6 +5,26 @@
 namespace steadydisk {
 namespace {
 
+// The same storage under another lock.
+class OtherPathDevice final : public Device {
+ public:
+  explicit OtherPathDevice(std::unique_ptr<Device> device) : device_(std::move(device)) {}
+
+  uint64_t get_size() const override { return device_->get_size(); }
+  uint64_t get_lock_id() const override { return 2; }
+  void read(uint64_t offset, Buffer destination, Completion on_done) override {
+    device_->read(offset, std::move(destination), std::move(on_done));
+  }
+  void write(uint64_t offset, BufferList buffers, Durability durability,
+             Completion on_done) override {
+    device_->write(offset, std::move(buffers), durability, std::move(on_done));
+  }
+  void flush(Completion on_done) override { device_->flush(std::move(on_done)); }
+
+ private:
+  std::unique_ptr<Device> device_;
+};
+
 // A second process opens the disk of the running store.
 class OwnershipTest : public StoreFixture {
  protected:
@@ -31,14 +51,32 @@ class OwnershipTest : public StoreFixture {
     }
     return hashes;
   }
+  // The owner submits a record, which reaches the disk after `delay`.
+  void submit_delayed_record(Duration delay) {
+    const LatencyModel latency = std::exchange(disk.get_options().latency, {delay, delay});
+    store->set_node_metadata("first");
+    store->sync([this] { has_owner_acknowledged = true; });
+    world.run_for(1ms);
+    disk.get_options().latency = latency;
+  }
+  Duration measure_restart() {
+    const Duration start_time = world.get_elapsed_time();
+    EXPECT_TRUE(restart_store());
+    return world.get_elapsed_time() - start_time;
+  }
+  void use_other_path() {
+    wrap_device = [](auto device) { return std::make_unique<OtherPathDevice>(std::move(device)); };
+  }
   void expect_foreign_write_failure() {
     ASSERT_EQ(failures.size(), 1);
     EXPECT_EQ(failures[0].code, ErrorCode::kAlreadyExists);
     EXPECT_THAT(failures[0].message, testing::HasSubstr("do not erase"));
   }
 
+  bool has_owner_acknowledged = false;
   SimulatedProcess second_process{world, "second"};
-  std::unique_ptr<Device> second_device = disk.open_device(second_process);
+  std::unique_ptr<Device> second_device =
+      std::make_unique<OtherPathDevice>(disk.open_device(second_process));
   PacedScheduler second_scheduler{second_process};
   std::shared_ptr<void> opening;
   Callback<Result<>> finish_check;
@@ -105,6 +143,55 @@ TEST_F(OwnershipTest, PausedOwnerResumesItsWritesWithoutATakeover) {
   world.run_for(2s);
   commit_operation(make_write({0, 1}, 1));
   EXPECT_TRUE(has_data({0, 1}, 1));
+}
+
+TEST_F(OwnershipTest, SuccessorHasEveryWriteThatARunningOwnerAcknowledges) {
+  start_second_process();
+  store->probe_device();
+  world.run_for(1ms);
+  finish_check({});
+  world.run_for(500ms);
+  store->set_node_metadata("first");
+  store->sync([this] { has_owner_acknowledged = true; });
+  world.run_for(10s);
+  ASSERT_TRUE(has_owner_acknowledged && second_store);
+  EXPECT_TRUE(!*second_store || (**second_store)->get_node_metadata() == "first");
+}
+
+TEST_F(OwnershipTest, WriteThatLandsAfterATakeoverIsNotAcknowledged) {
+  submit_delayed_record(10s);
+  start_second_process();
+  ASSERT_EQ(finish_second_opening(), std::nullopt);
+  world.run_for(20s);
+  EXPECT_FALSE(has_owner_acknowledged);
+  expect_foreign_write_failure();
+}
+
+TEST_F(OwnershipTest, LateRecordThatReplacesTheSuccessorsLastIsDamage) {
+  submit_delayed_record(10s);
+  start_second_process();
+  ASSERT_EQ(finish_second_opening(), std::nullopt);
+  ASSERT_TRUE((**second_store)->list_replicas()[0]->append_entry({{1, 1}, make_write({0, 1}, 1)}));
+  world.run_for(20s);
+  second_store.reset();
+  ASSERT_TRUE(restart_store());
+  ASSERT_TRUE(get_replica().get_log_tail().empty());
+  EXPECT_EQ(get_damaged_position(), kUnknownPosition);
+}
+
+TEST_F(OwnershipTest, OnlyTheFirstStartOnAnotherPathWaits) {
+  EXPECT_LT(measure_restart(), 100ms);
+  use_other_path();
+  EXPECT_GT(measure_restart(), DeviceLease::kDuration);
+  EXPECT_LT(measure_restart(), 100ms);
+}
+
+TEST_F(OwnershipTest, CrashDuringTheWaitRepeatsIt) {
+  use_other_path();
+  crash_store();
+  start_opening();
+  world.run_for(1s);
+  EXPECT_GT(measure_restart(), DeviceLease::kDuration);
 }
 
 }  // namespace

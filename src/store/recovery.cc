@@ -12,6 +12,7 @@
 #include "store/persistence/foreign_write_check.h"
 #include "store/persistence/inline_replay.h"
 #include "store/persistence/journal_loader.h"
+#include "store/persistence/journal_reset.h"
 #include "store/persistence/superblock_loader.h"
 #include "store/persistence/torn_write_detector.h"
 
@@ -23,9 +24,11 @@ constexpr size_t kRecordsPerStep = 256;
 // What recovery cannot read counts as damaged, so a transient error must not decide that.
 constexpr size_t kReadRetryCount = 2;
 constexpr uint64_t kTornGenerationBits = kParallelWriteGenerationBit | kTornEntriesGenerationBit;
+// Set in the generation of a recovery's checkpoint. Bit 4 keeps it above kInitialGeneration.
+constexpr uint64_t kRecoveryGenerationBits = kInheritedRingGenerationBit | 16;
 
 // The steps of open_block_store(), in the order of their definition. Nothing that recovery
-// concludes takes effect before its last superblock write, so a crash repeats it.
+// concludes takes effect before its last checkpoint, so a crash repeats it.
 class Recovery {
  public:
   Recovery(Runtime runtime, Device& device, BackgroundScheduler& scheduler, StoreOptions options,
@@ -161,21 +164,39 @@ class Recovery {
   // The earlier steps only read. A file lock does not cover a second path to the same device.
   void confirm_ownership() {
     if (!std::exchange(may_have_other_owner_, false)) {
-      repair_superblocks();
+      acquire_lease();
       return;
     }
-    const auto start_writing = [this](const Result<>& comparison) {
-      if (check_result(comparison)) {
-        repair_superblocks();
-      }
-    };
-    options_.confirm_ownership(
-        superblock_.store_id, core_->state.get_node_metadata(),
-        core_->device.bind_callback([this, start_writing](const Result<>& ownership) {
-          if (check_result(ownership)) {
-            foreign_write_check_.compare_with_device(start_writing);
+    options_.confirm_ownership(superblock_.store_id, core_->state.get_node_metadata(),
+                               core_->device.bind_callback([this](const Result<>& ownership) {
+                                 if (check_result(ownership)) {
+                                   // A claim would end an owner that is still writing.
+                                   confirm_unchanged_store([this] { acquire_lease(); });
+                                 }
+                               }));
+  }
+
+  void acquire_lease() {
+    core_->device.get_lease().acquire_lease(
+        {.store_id = superblock_.store_id,
+         .nonce = random_.draw_bits(),
+         .is_store_new = superblock_.generation == kInitialGeneration},
+        [this](bool has_waited) {
+          if (has_waited && options_.confirm_ownership) {
+            confirm_unchanged_store([this] { repair_superblocks(); });
+          } else {
+            repair_superblocks();
           }
-        }));
+        });
+  }
+
+  void confirm_unchanged_store(Callback<> on_unchanged) {
+    foreign_write_check_.compare_with_device(
+        [this, on_unchanged = std::move(on_unchanged)](const Result<>& comparison) mutable {
+          if (check_result(comparison)) {
+            on_unchanged();
+          }
+        });
   }
 
   void repair_superblocks() {
@@ -335,8 +356,9 @@ class Recovery {
         unreadable_count > 0 && unreadable_count == core_->possibly_torn_entries.size();
     // Random, because a lost superblock write would make a counter repeat, and revive the records
     // of the forgotten generation.
-    core_->checkpointer->start_generation(((random_.draw_bits() | 8) & ~kTornGenerationBits) |
-                                          (are_all_possibly_torn ? kTornEntriesGenerationBit : 0));
+    core_->checkpointer->start_generation(
+        ((random_.draw_bits() | kRecoveryGenerationBits) & ~kTornGenerationBits) |
+        (are_all_possibly_torn ? kTornEntriesGenerationBit : 0));
   }
 
   void claim_slots() {
@@ -370,11 +392,22 @@ class Recovery {
       return;
     }
     core_->data_area->free_slots(std::move(truncated_slots_));
+    reset_ring();
+  }
+
+  // The checkpoint has released every record. Its generation accepts a partly reset ring.
+  void reset_ring() {
+    const uint64_t generation =
+        core_->checkpointer->get_superblock().generation & ~kInheritedRingGenerationBit;
+    reset_journal(core_->device, core_->geometry->journal, {superblock_.store_id, generation},
+                  [this, generation] {
+                    core_->checkpointer->replace_generation(generation, [this] { start_store(); });
+                  });
+  }
+
+  void start_store() {
     core_->device.set_read_retry_count(0);  // A running node asks another member instead.
-    // The store replaces the checkpoint handler, which is running now.
-    step_timer_.start(0ns, [this] {
-      finish(std::make_unique<DeviceBlockStore>(std::move(core_), std::move(options_.on_failure)));
-    });
+    finish(std::make_unique<DeviceBlockStore>(std::move(core_), std::move(options_.on_failure)));
   }
 
   // A store that another process writes during the reads looks corrupt, which invites an erasure.

@@ -12,9 +12,11 @@
 
 #include <optional>
 
+#include "base/checksum.h"
 #include "io/device_transfer.h"
 #include "io/fill_pattern.h"
 #include "posix/descriptor.h"
+#include "posix/files.h"
 #include "uring/ring.h"
 
 namespace steadydisk {
@@ -47,6 +49,20 @@ Result<FileDescriptor> open_exclusively(const std::string& path, int extra_flags
     return make_error(ErrorCode::kFailedPrecondition, "{} is in use by another process", path);
   }
   return file;
+}
+
+// The lock of open_exclusively() belongs to one inode or device number, in one running kernel.
+Result<uint64_t> read_lock_id(const FileDescriptor& file, const std::string& path) {
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) {
+    return make_system_error(errno, "get the status of", path);
+  }
+  return read_file("/proc/sys/kernel/random/boot_id").map([&](const std::string& boot_id) {
+    const std::string name = S_ISREG(status.st_mode)
+                                 ? fmt::format("{} {} {}", boot_id, status.st_dev, status.st_ino)
+                                 : fmt::format("{} {}", boot_id, status.st_rdev);
+    return compute_hash(std::as_bytes(std::span(name)));
+  });
 }
 
 // Zero for a block device, whose node's file system does not hold its data.
@@ -199,21 +215,26 @@ Result<std::unique_ptr<FileDevice>> FileDevice::open(UringEventLoop& loop,
   if (size < 0) {
     return make_system_error(errno, "get the size of", path);
   }
+  const Result<uint64_t> lock_id = read_lock_id(*file, path);
+  if (!lock_id) {
+    return tl::unexpected(lock_id.error());
+  }
   const bool is_memory_backed = is_on_tmpfs(*file);
   if (is_memory_backed) {
     spdlog::warn("{} is on tmpfs, so its data does not survive a reboot", path);
   }
   return std::unique_ptr<FileDevice>(
       new FileDevice(loop, path, std::make_shared<FileDescriptor>(std::move(*file)),
-                     size - size % kDeviceBlockSize, is_memory_backed));
+                     size - size % kDeviceBlockSize, *lock_id, is_memory_backed));
 }
 
 FileDevice::FileDevice(UringEventLoop& loop, std::string path, std::shared_ptr<FileDescriptor> file,
-                       uint64_t size, bool is_memory_backed)
+                       uint64_t size, uint64_t lock_id, bool is_memory_backed)
     : loop_(loop),
       path_(std::move(path)),
       file_(std::move(file)),
       size_(size),
+      lock_id_(lock_id),
       is_memory_backed_(is_memory_backed) {}
 
 void FileDevice::read(uint64_t offset, Buffer destination, Completion on_done) {

@@ -25,6 +25,7 @@ class FileDevice final : public Device {
   static Result<std::unique_ptr<FileDevice>> open(UringEventLoop& loop, const std::string& path);
 
   uint64_t get_size() const override { return size_; }
+  uint64_t get_lock_id() const override { return lock_id_; }
   void read(uint64_t offset, Buffer destination, Completion on_done) override;
   void write(uint64_t offset, BufferList buffers, Durability durability,
              Completion on_done) override;
@@ -34,7 +35,7 @@ class FileDevice final : public Device {
   struct Request;
 
   FileDevice(UringEventLoop& loop, std::string path, std::shared_ptr<FileDescriptor> file,
-             uint64_t size, bool is_memory_backed);
+             uint64_t size, uint64_t lock_id, bool is_memory_backed);
 
   void start_request(std::unique_ptr<Request> request);
   void start_attempt(std::unique_ptr<Request> request);
@@ -48,6 +49,7 @@ class FileDevice final : public Device {
   // Requests in flight share it, so the lock outlasts the last write.
   std::shared_ptr<FileDescriptor> file_;
   uint64_t size_;
+  uint64_t lock_id_;
   bool is_memory_backed_;
   Lifetime lifetime_;
 };

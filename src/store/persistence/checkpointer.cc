@@ -69,6 +69,12 @@ void Checkpointer::add_payload(std::span<const std::byte> payload, uint64_t jour
   queued_bytes_ += frame.bytes.size();
 }
 
+void Checkpointer::replace_generation(uint64_t generation, Callback<> on_done) {
+  superblock_.generation = generation;
+  ++superblock_.write_count;
+  write_superblocks(device_, superblock_, std::move(on_done));
+}
+
 void Checkpointer::set_journal_progress(uint64_t durable_position, bool is_blocking) {
   durable_position_ = durable_position;
   is_blocking_ = is_blocking;

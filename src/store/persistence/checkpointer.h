@@ -36,6 +36,8 @@ class Checkpointer {
   void add_payload(std::span<const std::byte> payload, uint64_t journal_end);
   // The checkpoint that includes the last added payload starts this journal generation.
   void start_generation(uint64_t generation) { frames_.back().generation = generation; }
+  // Durably starts `generation` without a checkpoint. Every payload must be checkpointed.
+  void replace_generation(uint64_t generation, Callback<> on_done);
   // Payloads up to `durable_position` may be checkpointed. With `is_blocking`, foreground work
   // waits for that, so it is not paced.
   void set_journal_progress(uint64_t durable_position, bool is_blocking);

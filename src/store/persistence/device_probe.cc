@@ -1,7 +1,6 @@
 #include "store/persistence/device_probe.h"
 
 #include <bit>
-#include <utility>
 
 #include "store/persistence/foreign_write_check.h"
 #include "store/persistence/store_device.h"
@@ -13,8 +12,6 @@ namespace {
 // The first probe has then been unanswered for 3 s.
 constexpr uint64_t kHungTickCount = 4;
 constexpr int kMaxPendingCount = 8;
-// A second process waits a second for a paused one's answer, and also has to read the store.
-constexpr Duration kMaxTickInterval = 1100ms;
 
 }  // namespace
 
@@ -24,22 +21,9 @@ void DeviceProbe::set_own_superblock(const Superblock& superblock) {
   first_write_count_ = superblock.write_count;
 }
 
-bool DeviceProbe::must_delay_writes() {
-  if (loop_.get_time() > tick_deadline_) {
-    tick_deadline_ = loop_.get_time() + kMaxTickInterval;
-    ++pause_count_;
-    are_writes_delayed_ = true;
-    start_probe();
-  }
-  return are_writes_delayed_;
-}
-
 void DeviceProbe::run_tick() {
-  const bool are_writes_delayed = must_delay_writes();
-  tick_deadline_ = loop_.get_time() + kMaxTickInterval;
   // A single command can be stuck, so a probe is repeated, with a backoff.
-  if (std::has_single_bit(++tick_count_) || failure_tick_ == tick_count_ - 1 ||
-      are_writes_delayed) {
+  if (std::has_single_bit(++tick_count_) || failure_tick_ == tick_count_ - 1) {
     start_probe();
   }
 }
@@ -60,23 +44,17 @@ void DeviceProbe::read_superblock(uint64_t copy_index, bool is_last) {
   }
   ++pending_counts_[copy_index];
   const Buffer block = Buffer::allocate(Device::kDeviceBlockSize);
-  device_.read_blocks(
-      copy_index * kBlocksPerSuperblockCopy, block, IoClass::kBackground,
-      [this, copy_index, is_last, block, pause_count = pause_count_](const Result<>& result) {
-        --pending_counts_[copy_index];
-        if (result) {
-          check_owner(block.get_bytes());
-        } else if (is_last) {
-          failure_tick_ = tick_count_;
-        } else {
-          read_superblock(1 - copy_index, /*is_last=*/true);
-          return;
-        }
-        // A read from before the pause shows nothing of it.
-        if (pause_count == pause_count_) {
-          resume_writes();
-        }
-      });
+  device_.read_blocks(copy_index * kBlocksPerSuperblockCopy, block, IoClass::kBackground,
+                      [this, copy_index, is_last, block](const Result<>& result) {
+                        --pending_counts_[copy_index];
+                        if (result) {
+                          check_owner(block.get_bytes());
+                        } else if (is_last) {
+                          failure_tick_ = tick_count_;
+                        } else {
+                          read_superblock(1 - copy_index, /*is_last=*/true);
+                        }
+                      });
 }
 
 // An older superblock is a lost write, which the scrub repairs.
@@ -86,13 +64,6 @@ void DeviceProbe::check_owner(std::span<const std::byte> block) {
       (superblock->store_id != store_id_ ||
        (superblock->generation != generation_ && superblock->write_count >= first_write_count_))) {
     device_.report_failure(make_foreign_write_error(store_id_));
-  }
-}
-
-void DeviceProbe::resume_writes() {
-  are_writes_delayed_ = false;
-  for (Callback<>& start_write : std::exchange(delayed_writes_, {})) {
-    start_write();
   }
 }
 

@@ -4,9 +4,6 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <vector>
-
-#include "io/event_loop.h"
 
 namespace steadydisk {
 
@@ -17,15 +14,10 @@ struct Superblock;
 // process has opened. It reads a superblock once a second.
 class DeviceProbe {
  public:
-  DeviceProbe(EventLoop& loop, StoreDevice& device) : loop_(loop), device_(device) {}
+  explicit DeviceProbe(StoreDevice& device) : device_(device) {}
 
   // From now on, a superblock of another store or of a later recovery fails the device.
   void set_own_superblock(const Superblock& superblock);
-  // True if a tick is overdue, and then until a superblock has been read. Another process can take
-  // over the store of a paused one, whose next write would corrupt it.
-  bool must_delay_writes();
-  // Call only if must_delay_writes(). Calls `start_write` once that has ended.
-  void delay_write(Callback<> start_write) { delayed_writes_.push_back(std::move(start_write)); }
 
   // Call once a second.
   void run_tick();
@@ -39,17 +31,11 @@ class DeviceProbe {
   void start_probe();
   void read_superblock(uint64_t copy_index, bool is_last);
   void check_owner(std::span<const std::byte> block);
-  void resume_writes();
 
-  EventLoop& loop_;
   StoreDevice& device_;
   uint64_t store_id_ = 0;
   uint64_t generation_ = 0;
-  uint64_t first_write_count_ = 0;  // Of the superblock that started `generation_`.
-  Instant tick_deadline_ = Instant::max();
-  uint64_t pause_count_ = 0;
-  bool are_writes_delayed_ = false;
-  std::vector<Callback<>> delayed_writes_;
+  uint64_t first_write_count_ = 0;       // Of the superblock that started `generation_`.
   std::array<int, 2> pending_counts_{};  // By superblock copy.
   // Both count from the last successful read. Ticks, unlike time, exclude a pause of this process.
   uint64_t tick_count_ = 0;

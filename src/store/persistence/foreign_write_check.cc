@@ -37,6 +37,10 @@ void ForeignWriteCheck::record_journal(const Buffer& journal) {
 
 void ForeignWriteCheck::compare_with_device(Callback<Result<>> on_done) {
   on_done_ = std::move(on_done);
+  if (device_.has_failed()) {
+    finish_check(/*has_changed=*/false);
+    return;
+  }
   load_or_format_superblock(
       device_, random_, /*format_if_blank=*/false, [this](const Result<LoadedSuperblock>& loaded) {
         if (loaded && (loaded->superblock.store_id != superblock_.store_id ||

@@ -19,7 +19,7 @@ class ForeignWriteCheck {
 
   void record_superblock(const Superblock& superblock) { superblock_ = superblock; }
   void record_journal(const Buffer& journal);
-  // Call it once. A block that either read could not read counts as unchanged.
+  // A block that either read could not read counts as unchanged.
   void compare_with_device(Callback<Result<>> on_done);
 
  private:

@@ -48,6 +48,11 @@ enum class SectorKind : uint8_t {
   kDamaged,
 };
 
+bool has_inherited_ring(uint64_t generation) {
+  return generation == kInitialGeneration ||
+         (generation & (kParallelWriteGenerationBit | kInheritedRingGenerationBit)) != 0;
+}
+
 // `number` counts sectors since formatting.
 SectorKind classify_sector(std::span<const std::byte> sector, JournalIdentity identity,
                            uint64_t ring_sector_count, uint64_t number) {
@@ -62,7 +67,13 @@ SectorKind classify_sector(std::span<const std::byte> sector, JournalIdentity id
   }
   const bool is_misdirected =
       header.generation != 0 && written_number % ring_sector_count != number % ring_sector_count;
-  return is_misdirected ? SectorKind::kDamaged : SectorKind::kOld;
+  uint64_t generation = header.generation;
+  if (generation == 0) {
+    std::memcpy(&generation, &sector[sizeof(header)], sizeof(generation));
+  }
+  const bool is_foreign =
+      generation != identity.generation && !has_inherited_ring(identity.generation);
+  return is_misdirected || is_foreign ? SectorKind::kDamaged : SectorKind::kOld;
 }
 
 }  // namespace
@@ -98,6 +109,11 @@ Buffer encode_journal_record(JournalIdentity identity, uint64_t position, uint64
     std::memcpy(sector.data(), &hash, sizeof(hash));
   }
   return record;
+}
+
+Buffer encode_unwritten_block(JournalIdentity identity) {
+  return encode_journal_record({identity.store_id}, 0, 0,
+                               std::as_bytes(std::span(&identity.generation, 1)));
 }
 
 bool is_journal_block_intact(std::span<const std::byte> block, JournalIdentity identity,

@@ -19,10 +19,16 @@ inline constexpr uint64_t kParallelWriteGenerationBit = 2;
 // Otherwise, set if the last recovery found unreadable entries, and such a generation may have torn
 // each of them.
 inline constexpr uint64_t kTornEntriesGenerationBit = 4;
+// Without kParallelWriteGenerationBit, set if the ring can hold sectors of earlier generations, as
+// in release 0.2.1. Otherwise recovery has reset the ring, and such a sector is a late write of a
+// replaced process.
+inline constexpr uint64_t kInheritedRingGenerationBit = 8;
+// Of a store that no recovery has opened.
+inline constexpr uint64_t kInitialGeneration = 1;
 
 struct JournalIdentity {
   uint64_t store_id = 0;
-  uint64_t generation = 0;  // Zero in the sectors that formatting writes.
+  uint64_t generation = 0;  // Zero in the sectors of encode_unwritten_block().
 };
 
 struct JournalRecord {
@@ -45,6 +51,9 @@ uint64_t count_journal_blocks(size_t payload_size, size_t inline_block_count);
 Buffer encode_journal_record(JournalIdentity identity, uint64_t position, uint64_t durable_position,
                              std::span<const std::byte> payload,
                              std::span<const std::byte> inline_data = {});
+
+// A block of the ring that the generation of `identity` has not written yet.
+Buffer encode_unwritten_block(JournalIdentity identity);
 
 // Checks the block that `position` maps to in a ring of `ring_block_count`. With `is_live` it must
 // belong to a record at that position, and otherwise it may be of any earlier cycle.

@@ -107,9 +107,7 @@ void StoreDevice::flush_writes(Callback<> on_done) {
   if (has_failed_) {
     return;
   }
-  device_.flush(bind_callback([this, on_done = std::move(on_done)](const Result<>& result) mutable {
-    result ? on_done() : report_failure(result.error());
-  }));
+  device_.flush(make_write_completion(std::move(on_done)));
 }
 
 Duration StoreDevice::get_delay() const {
@@ -123,8 +121,8 @@ void StoreDevice::start_write(uint64_t first_block, BufferList buffers,
   if (has_failed_) {
     return;
   }
-  if (probe_.must_delay_writes()) {
-    probe_.delay_write(
+  if (lease_.has_expired()) {
+    lease_.wait_for_renewal(
         [=, this, buffers = std::move(buffers), on_done = std::move(on_done)]() mutable {
           start_write(first_block, std::move(buffers), durability, std::move(on_done));
         });
@@ -135,9 +133,20 @@ void StoreDevice::start_write(uint64_t first_block, BufferList buffers,
   }
   on_done = read_back_check_.sample_write(first_block, buffers, std::move(on_done));
   device_.write(first_block * Device::kDeviceBlockSize, std::move(buffers), durability,
-                bind_callback([this, on_done = std::move(on_done)](const Result<>& result) mutable {
-                  result ? on_done() : report_failure(result.error());
-                }));
+                make_write_completion(std::move(on_done)));
+}
+
+Device::Completion StoreDevice::make_write_completion(Callback<> on_done) {
+  return bind_callback([this, on_done = std::move(on_done)](const Result<>& result) mutable {
+    if (!result) {
+      report_failure(result.error());
+    } else if (lease_.has_expired()) {
+      // A successor may have read the device before this write landed.
+      lease_.wait_for_renewal(std::move(on_done));
+    } else {
+      on_done();
+    }
+  });
 }
 
 std::optional<uint64_t> StoreDevice::start_operation(IoClass io_class) {

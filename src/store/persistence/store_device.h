@@ -7,6 +7,7 @@
 #include "io/device.h"
 #include "io/event_loop.h"
 #include "sched/background_scheduler.h"
+#include "store/persistence/device_lease.h"
 #include "store/persistence/device_probe.h"
 #include "store/persistence/in_flight_queue.h"
 #include "store/persistence/read_back_check.h"
@@ -42,6 +43,7 @@ class StoreDevice {
   bool has_failed() const { return has_failed_; }
   ReadBackCheck& get_read_back_check() { return read_back_check_; }
   DeviceProbe& get_probe() { return probe_; }
+  DeviceLease& get_lease() { return lease_; }
 
   // Each later read fails only after `count` further attempts. The initial value is 0.
   void set_read_retry_count(size_t count) { read_retry_count_ = count; }
@@ -82,6 +84,7 @@ class StoreDevice {
                   Device::Completion on_done);
   void start_write(uint64_t first_block, BufferList buffers, Device::Durability durability,
                    Callback<> on_done);
+  Device::Completion make_write_completion(Callback<> on_done);
   std::optional<uint64_t> start_operation(IoClass io_class);
   void finish_operation(std::optional<uint64_t> id, IoClass io_class, DeviceOperation operation);
 
@@ -91,7 +94,8 @@ class StoreDevice {
   Callback<const Error&> on_failure_;
   bool has_failed_ = false;
   ReadBackCheck read_back_check_{loop_, *this};
-  DeviceProbe probe_{loop_, *this};
+  DeviceProbe probe_{*this};
+  DeviceLease lease_{loop_, *this, device_.get_lock_id()};
   size_t read_retry_count_ = 0;
   InFlightQueue foreground_operations_;
   std::array<Duration, 7> recent_latencies_{};

@@ -95,13 +95,17 @@ Result<Superblock> decode_superblock(std::span<const std::byte> block) {
   return superblock;
 }
 
-void write_superblocks(StoreDevice& device, const Superblock& superblock, Callback<> on_done) {
-  const Buffer block = encode_superblock(superblock);
-  device.write_blocks(0, {block}, IoClass::kBackground,
-                      [&device, block, on_done = std::move(on_done)]() mutable {
-                        device.write_blocks(kBlocksPerSuperblockCopy, {block}, IoClass::kBackground,
-                                            std::move(on_done));
+void write_block_copies(StoreDevice& device, uint64_t block_offset, const Buffer& block,
+                        Callback<> on_done) {
+  device.write_blocks(block_offset, {block}, IoClass::kBackground,
+                      [&device, block_offset, block, on_done = std::move(on_done)]() mutable {
+                        device.write_blocks(kBlocksPerSuperblockCopy + block_offset, {block},
+                                            IoClass::kBackground, std::move(on_done));
                       });
+}
+
+void write_superblocks(StoreDevice& device, const Superblock& superblock, Callback<> on_done) {
+  write_block_copies(device, 0, encode_superblock(superblock), std::move(on_done));
 }
 
 }  // namespace steadydisk

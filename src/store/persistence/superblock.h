@@ -79,8 +79,10 @@ Buffer encode_superblock(const Superblock& superblock);
 // kCorruption.
 Result<Superblock> decode_superblock(std::span<const std::byte> block);
 
-// Writes the copies one after the other. Nothing may depend on `superblock` before `on_done`, so
-// that either copy alone is a correct root.
+// Writes `block` at `block_offset` in each half of the superblock area, one after the other.
+void write_block_copies(StoreDevice& device, uint64_t block_offset, const Buffer& block,
+                        Callback<> on_done);
+// Nothing may depend on `superblock` before `on_done`, so that either copy alone is a correct root.
 void write_superblocks(StoreDevice& device, const Superblock& superblock, Callback<> on_done);
 
 }  // namespace steadydisk

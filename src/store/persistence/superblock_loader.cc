@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "store/persistence/journal_format.h"
+#include "store/persistence/journal_reset.h"
 
 namespace steadydisk {
 namespace {
@@ -78,22 +78,9 @@ class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
     superblock_.store_id = std::max<uint64_t>(random_.draw_bits(), 1);
     superblock_.block_count = std::min(device_.get_size() / kBlockSize, Geometry::kMaxBlockCount);
     superblock_.last_page_hash = superblock_.store_id;
-    initialize_journal(0);
-  }
-
-  // Recovery can tell an unwritten journal sector from a damaged one only if it starts out valid.
-  void initialize_journal(uint64_t position) {
-    const BlockRing journal = Geometry(superblock_.block_count).journal;
-    if (position == journal.block_count) {
-      write_copies();
-      return;
-    }
-    const uint64_t count = std::min(journal.block_count - position, Device::kMaxBuffersPerWrite);
-    device_.write_blocks(
-        journal.get_block(position),
-        BufferList(count, encode_journal_record({superblock_.store_id}, 0, 0, {})),
-        IoClass::kBackground,
-        [self = shared_from_this(), next = position + count] { self->initialize_journal(next); });
+    reset_journal(device_, Geometry(superblock_.block_count).journal,
+                  {superblock_.store_id, superblock_.generation},
+                  [self = shared_from_this()] { self->write_copies(); });
   }
 
   void write_copies() {
