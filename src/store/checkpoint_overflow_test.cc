@@ -292,7 +292,10 @@ TEST_F(CheckpointOverflowTest, StoreAtItsMetadataCapacityRecoversAfterManyTakeov
     }
     if (term % 1000 == 0) {
       ASSERT_NO_FATAL_FAILURE(expect_restart());
-      EXPECT_LT(store->get_statistics().metadata_bytes, metadata_bytes + metadata_bytes / 16);
+      // The length of the history depends on the phase of the pass. Nothing else may grow.
+      const uint64_t history_bytes = 16 * get_replica().get_applied_state().term_starts.size();
+      EXPECT_LE(store->get_statistics().metadata_bytes, metadata_bytes + history_bytes);
+      EXPECT_LT(history_bytes, metadata_bytes / 6);
       EXPECT_EQ(get_superblock_version(), kOldestVersion);
     }
   }
