@@ -68,6 +68,9 @@ block checksums verify it again. A record that was never acknowledged may thus t
 
 A lone 8 KiB write has P = 4 in the same 12 KiB as before, in place of four of the payload's six copies.
 
+The simulated disk now garbles a sector in half of its power losses. The store's model test then showed the same fault in ordinary records: a payload of over four pieces has no second copy, so one
+garbled sector gave every replica of the store an unknown damaged position. Those records get parity too.
+
 | Rejected | Because |
 | --- | --- |
 | Call a garbled last record torn | It drops an acknowledged write whose sector has rotted. |

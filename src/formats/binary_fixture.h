@@ -51,7 +51,7 @@ void add_container_examples(Examples& examples) {
   const std::vector<std::byte> block(kBlockSize, std::byte{7});
   examples["journal_record"] = format_blocks(encode_journal_record({1, 2}, 4, 3, payload));
   examples["inline_journal_record"] =
-      format_blocks(encode_journal_record({1, 2}, 4, 3, payload, block));
+      format_blocks(encode_journal_record({1, 2}, 4, 3, payload, block, kVersion));
   uint64_t page_hash = 1;
   examples["checkpoint_page"] = format_blocks(encode_pages(payload, PassMark{2, 3}, page_hash));
 

@@ -82,6 +82,10 @@ void SimulatedDisk::lose_power() {
   // The extremes reach the states in which nothing, everything or only whole blocks survive.
   const double keep_probability = std::array{0.0, 0.5, 0.5, 0.9, 1.0}[random.draw_below(5)];
   const size_t unit_size = random.draw_chance(0.5) ? kSectorSize : kBlockBytes;
+  // It counts the sectors that are not durable, and is beyond them in half of the power losses.
+  uint64_t garbled_offset =
+      kSectorSize * world_.get_random("garbled_sector")
+                        .draw_below(1 + 2 * volatile_history_.size() * (kBlockBytes / kSectorSize));
   for (const auto& [block_index, history] : std::exchange(volatile_history_, {})) {
     const Buffer block = Buffer::copy_from(get_block_bytes(get_block(block_index), block_index));
     for (size_t offset = 0; offset < kBlockBytes; offset += unit_size) {
@@ -91,6 +95,12 @@ void SimulatedDisk::lose_power() {
                     &get_block_bytes(history[index].contents, block_index)[offset], unit_size);
       }
     }
+    // Only an operator can repeat a format whose first superblock is garbled.
+    const bool is_formatting = block_index == 0 && history.front().contents.empty();
+    if (garbled_offset < kBlockBytes && !is_formatting) {
+      std::memset(block.data() + garbled_offset, 0xa5, kSectorSize);
+    }
+    garbled_offset -= kBlockBytes;
     set_block(block_index, block.get_bytes());
     on_block_durable_(block.get_bytes());
   }

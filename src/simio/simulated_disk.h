@@ -58,7 +58,7 @@ class SimulatedDisk {
   void set_hanging(bool is_hanging);
   bool is_hanging() const { return is_hanging_; }
   // Each sector that is not durable keeps one of the values it has had since it last was.
-  // Operations in flight never complete.
+  // One of them may be garbled instead. Operations in flight never complete.
   void lose_power();
   // Flips one random bit in the block that contains `offset`.
   void corrupt_block(uint64_t offset);

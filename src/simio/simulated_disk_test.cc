@@ -44,7 +44,7 @@ struct DiskFixture {
   std::optional<Result<>> result;
 };
 
-TEST(SimulatedDiskTest, PowerLossKeepsDropsOrTearsAVolatileWrite) {
+TEST(SimulatedDiskTest, PowerLossKeepsDropsTearsOrGarblesAVolatileWrite) {
   std::set<std::set<int>> outcomes;
   for (uint64_t seed = 0; seed < 50; ++seed) {
     DiskFixture fixture(seed);
@@ -53,7 +53,8 @@ TEST(SimulatedDiskTest, PowerLossKeepsDropsOrTearsAVolatileWrite) {
     fixture.disk.lose_power();
     outcomes.insert(fixture.read_distinct_bytes());
   }
-  EXPECT_EQ(outcomes, (std::set<std::set<int>>{{1}, {2}, {1, 2}}));
+  EXPECT_EQ(outcomes,
+            (std::set<std::set<int>>{{1}, {2}, {1, 2}, {1, 0xa5}, {2, 0xa5}, {1, 2, 0xa5}}));
 }
 
 TEST(SimulatedDiskTest, FlushMakesCompletedWritesDurable) {

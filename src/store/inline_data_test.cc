@@ -12,6 +12,7 @@ class InlineDataTest : public StoreFixture {
 
   InlineDataTest() : StoreFixture(uint64_t{256} << 20) {
     disk.get_options().latency = {1ms, 1ms};
+    raise_format_version();
     measure_device();
   }
 
@@ -25,6 +26,16 @@ class InlineDataTest : public StoreFixture {
     disk.get_options().latency = {delay, delay};
     apply_tail();
     disk.get_options().latency = {1ms, 1ms};
+  }
+  // Leaves a complete record of three blocks, and unwritten slots. Returns its position.
+  uint64_t commit_record_and_crash(Mutation write) {
+    const uint64_t position = store->get_journal_sequence();
+    commit_with_slow_write_back(std::move(write), 1h);
+    EXPECT_EQ(store->get_journal_sequence(), position + 3);
+    const SimulatedDisk::Image image = disk.get_image();
+    crash_store();
+    disk.restore_image(image);
+    return position;
   }
   void persist_applied_entries() {
     store->set_node_metadata("");
@@ -164,6 +175,33 @@ TEST_F(InlineDataTest, EntryWithTornInlineDataIsRemoved) {
   ASSERT_TRUE(open_store());
   EXPECT_TRUE(get_replica().get_log_tail().empty());
   EXPECT_EQ(get_damaged_position(), LogPosition{});
+}
+
+TEST_F(InlineDataTest, RecordWithFourAdjacentGarbledSectorsIsReadable) {
+  for (size_t first_sector = 0; first_sector + 4 <= 24; ++first_sector) {
+    const uint64_t position = commit_record_and_crash(make_write({0, 2}, first_sector + 1));
+    for (size_t sector = first_sector; sector < first_sector + 4; ++sector) {
+      overwrite_sector(geometry.journal.get_block(position + sector / 8), sector % 8);
+    }
+    ASSERT_TRUE(open_store());
+    ASSERT_EQ(get_damaged_position(), LogPosition{}) << "first_sector=" << first_sector;
+    measure_device();
+    ASSERT_TRUE(has_data({0, 2}, first_sector + 1));
+  }
+}
+
+// Without older contents in any sector, the write may have been acknowledged.
+TEST_F(InlineDataTest, RecordWithAGarbledBlockIsDamage) {
+  // Only the first block is as severe as the one block of an ordinary record.
+  for (const uint64_t block : {2, 1, 0}) {
+    const uint64_t position = commit_record_and_crash(make_write({0, 2}, block + 1));
+    destroy_journal_block(position + block);
+    ASSERT_TRUE(open_store());
+    EXPECT_EQ(get_damaged_position(),
+              (block == 0 ? kUnknownPosition : LogPosition{1, get_applied_index() + 1}));
+    get_replica().truncate_log(get_applied_index() + 1);
+    measure_device();
+  }
 }
 
 // The share of 10,000 evenly spaced 8 KiB batches that are inline, in percent.

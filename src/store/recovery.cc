@@ -46,7 +46,7 @@ class Recovery {
       load_or_format_superblock(core_->device, random_, options_.format_if_blank,
                                 [this](const Result<LoadedSuperblock>& loaded) {
                                   if (check_result(loaded)) {
-                                    are_superblocks_equal_ = loaded->are_copies_equal;
+                                    stale_copy_index_ = loaded->stale_copy_index;
                                     start_log_replay(loaded->superblock);
                                   }
                                 });
@@ -200,12 +200,15 @@ class Recovery {
   }
 
   void repair_superblocks() {
-    if (are_superblocks_equal_) {
+    if (!stale_copy_index_) {
       write_inline_data();
       return;
     }
     count_rare_path<"store.superblock_repaired">();
-    write_superblocks(core_->device, superblock_, [this] { write_inline_data(); });
+    // A power loss could garble the only intact copy if that were written too.
+    core_->device.write_blocks(*stale_copy_index_ * kBlocksPerSuperblockCopy,
+                               {encode_superblock(superblock_)}, IoClass::kBackground,
+                               [this] { write_inline_data(); });
   }
 
   // It is durable before the checkpoint that releases its records.
@@ -450,7 +453,7 @@ class Recovery {
   Random& random_;
   Timer step_timer_;
   Superblock superblock_;
-  bool are_superblocks_equal_ = false;
+  std::optional<uint64_t> stale_copy_index_;
   ForeignWriteCheck foreign_write_check_;
   bool may_have_other_owner_ = false;  // From the journal's read until confirm_ownership().
 

@@ -43,9 +43,10 @@ void recover_input(std::span<const std::byte> input) {
   SimulatedDisk::Image image;
   store_blocks(image, geometry.checkpoint_log.first_block,
                encode_pages(frame, PassMark{}, superblock.last_page_hash));
-  store_blocks(image, geometry.journal.first_block,
-               encode_journal_record({superblock.store_id, superblock.generation}, 0, 0,
-                                     input.subspan(changes.size()), inline_data));
+  store_blocks(
+      image, geometry.journal.first_block,
+      encode_journal_record({superblock.store_id, superblock.generation}, 0, 0,
+                            input.subspan(changes.size()), inline_data, superblock.format_version));
   image[0] = image[kBlocksPerSuperblockCopy] = encode_superblock(superblock);
   harness.disk.restore_image(std::move(image));
   if (parameters.damaged_sector / 8 < geometry.first_slot) {

@@ -28,6 +28,10 @@ class StoreFixture : public testing::Test, public StoreTestHarness {
     return get_replica().get_metadata().restart.value_or(RestartRecord{}).damaged_position;
   }
 
+  void raise_format_version() {
+    process.get_runtime().versions.raise_cluster_version(kNewestVersion);
+    world.run_for(1s);
+  }
   Result<> append_operation(Operation operation) {
     return get_replica().append_entry(
         {{1, get_applied_index() + get_replica().get_log_tail().size() + 1}, std::move(operation)});

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "store/persistence/journal_format.h"
 #include "store/store_test_harness.h"
 
 namespace steadydisk {
@@ -340,7 +341,13 @@ class ModelRun : StoreTestHarness {
   }
 
   // Adjusts `model` for a tail that recovery has cut and reported.
-  static bool match_replica(const StoredReplica& replica, ModelReplica& model) {
+  bool match_replica(const StoredReplica& replica, ModelReplica& model) const {
+    if (!has_journal_parity_ &&
+        replica.get_metadata().restart.value_or(RestartRecord{}).damaged_position ==
+            kUnknownPosition) {
+      model.metadata.restart = model.metadata.restart.value_or(RestartRecord{});
+      model.metadata.restart->damaged_position = kUnknownPosition;
+    }
     const std::deque<LogEntry>& tail = replica.get_log_tail();
     if (tail.size() < model.tail.size()) {
       model.tail.resize(tail.size());
@@ -395,6 +402,9 @@ class ModelRun : StoreTestHarness {
     }
     const Result<> result = open_store();
     ASSERT_TRUE(result) << result.error().message;
+    const bool is_format_raised =
+        decode_superblock(disk.get_image().at(0).get_bytes())->format_version >=
+        kJournalParityVersion;
     EXPECT_GE(store->get_journal_sequence(), old_sequence);
     while (!models_.empty() && !match_store(models_.front())) {
       models_.pop_front();
@@ -411,6 +421,7 @@ class ModelRun : StoreTestHarness {
       }
     }
     sync_store();
+    has_journal_parity_ = is_format_raised;
     first_number_ = last_synced_change_ = 0;
     for (const auto& [member_id, model] : models_.front().replicas) {
       EXPECT_GE(model.state.head.position.index + model.tail.size(), durable_indexes_[member_id]);
@@ -471,6 +482,8 @@ class ModelRun : StoreTestHarness {
 
   Random random_;
   const bool has_recovery_changes_;
+  // Until a recovery has found that version, a garbled sector can make a record unreadable.
+  bool has_journal_parity_ = false;
   // The state after each change, from the last one that is known to be durable.
   std::deque<Model> models_{1};
   uint64_t first_number_ = 0;

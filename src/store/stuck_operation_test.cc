@@ -99,6 +99,7 @@ TEST_F(StuckOperationTest, SuperblockWriteCountsAsDelay) {
 }
 
 TEST_F(StuckOperationTest, WriteBackCountsAsDelay) {
+  raise_format_version();
   device->is_write_stuck = [](uint64_t, Device::Durability durability) {
     return durability == Device::Durability::kVolatile;
   };

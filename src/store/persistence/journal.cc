@@ -137,6 +137,7 @@ void Journal::collect_pending_slots(std::vector<Slot>& slots) const {
 }
 
 void Journal::seal_batch() {
+  open_batch_.version = state_.get_format_version();
   if (open_batch_.slot_count > 0) {
     previous_slot_count_ = open_batch_.slot_count;
     // Inline records fill the journal three times faster, which must not make a batch wait.
@@ -145,10 +146,12 @@ void Journal::seal_batch() {
     open_batch_.is_inline =
         inline_policy_.decide_batch(loop_.get_time(), open_batch_.payload.size(),
                                     open_batch_.slot_count) &&
-        has_spare_blocks && !open_batch_.has_partial_copy;
+        has_spare_blocks && !open_batch_.has_partial_copy &&
+        open_batch_.version >= kJournalParityVersion;
   }
-  const uint64_t block_count = count_journal_blocks(
-      open_batch_.payload.size(), open_batch_.is_inline ? open_batch_.slot_count : 0);
+  const uint64_t block_count =
+      count_journal_blocks(open_batch_.payload.size(),
+                           open_batch_.is_inline ? open_batch_.slot_count : 0, open_batch_.version);
   if (block_count > ring_.block_count) {
     device_.report_failure(make_error(ErrorCode::kNoSpace,
                                       "a change of size_bytes={} exceeds journal_bytes={}",
@@ -220,7 +223,7 @@ void Journal::write_record(Batch& batch) {
   const std::vector<std::byte> inline_data = concatenate_data(batch.data_writes);
   std::vector<BlockWrite> writes;
   const Buffer record = encode_journal_record(identity_, batch.position, durable_position_,
-                                              batch.payload, inline_data);
+                                              batch.payload, inline_data, batch.version);
   for (uint64_t position = batch.position; position < batch.end_position;) {
     const uint64_t count =
         std::min(batch.end_position - position, ring_.count_blocks_before_wrap(position));

@@ -56,6 +56,7 @@ class Journal {
     size_t pending_bytes = 0;
     uint64_t position = 0;
     uint64_t end_position = 0;
+    FormatVersion version = kOldestVersion;
     bool is_inline = false;
     // Recovery replays an inline record whose data is torn, and a copy may replace an intact one.
     bool has_partial_copy = false;

@@ -16,26 +16,35 @@ struct SectorHeader {
   uint64_t record_position;
   uint64_t durable_position;
   uint32_t payload_size;
-  uint32_t number : 24;  // Within the record.
+  uint32_t number : 23;  // Within the record.
+  uint32_t has_parity : 1;
   uint32_t inline_block_count : 8;
 };
 
 constexpr size_t kSectorSize = 512;
 constexpr size_t kSectorsPerBlock = kBlockSize / kSectorSize;
 constexpr size_t kPieceSize = kSectorSize - sizeof(SectorHeader);
+static_assert(kPieceSize % sizeof(uint64_t) == 0);
+constexpr size_t kDataSectorsPerParitySector = 64;
 
 size_t count_pieces(size_t payload_size) {
   return std::max<size_t>(1, (payload_size + kPieceSize - 1) / kPieceSize);
 }
 
-size_t count_data_pieces(size_t inline_block_count) {
-  return inline_block_count == 0 ? 0 : count_pieces(inline_block_count * kBlockSize);
+// A smaller payload without inline data has two copies in its one block.
+bool needs_parity(size_t payload_size, size_t inline_block_count, FormatVersion version) {
+  return version >= kJournalParityVersion &&
+         (inline_block_count > 0 || 2 * count_pieces(payload_size) > kSectorsPerBlock);
 }
 
-// The sectors before the inline data.
-size_t count_payload_sectors(size_t payload_size, size_t inline_block_count) {
-  return count_journal_blocks(payload_size, inline_block_count) * kSectorsPerBlock -
-         count_data_pieces(inline_block_count);
+void xor_piece(std::byte* __restrict destination, const std::byte* __restrict source) {
+  for (size_t offset = 0; offset < kPieceSize; offset += sizeof(uint64_t)) {
+    std::array<uint64_t, 2> words{};
+    std::memcpy(words.data(), destination + offset, sizeof(uint64_t));
+    std::memcpy(&words[1], source + offset, sizeof(uint64_t));
+    words[0] ^= words[1];
+    std::memcpy(destination + offset, words.data(), sizeof(uint64_t));
+  }
 }
 
 uint64_t hash_sector(std::span<const std::byte> sector, uint64_t store_id) {
@@ -78,33 +87,68 @@ SectorKind classify_sector(std::span<const std::byte> sector, JournalIdentity id
 
 }  // namespace
 
-uint64_t count_journal_blocks(size_t payload_size, size_t inline_block_count) {
-  // Inline data takes the padding, in which a small payload would otherwise have its copies.
-  const size_t min_copy_count = inline_block_count == 0 ? 1 : 2;
-  const size_t sector_count =
-      min_copy_count * count_pieces(payload_size) + count_data_pieces(inline_block_count);
-  return (sector_count + kSectorsPerBlock - 1) / kSectorsPerBlock;
+// The sectors of a record hold its payload, its inline data and its parity, in this order. Sectors
+// whose numbers are equal modulo the parity count form a class, whose pieces XOR to zero.
+struct RecordLayout {
+  RecordLayout(size_t payload_size, size_t inline_block_count, bool has_parity)
+      : payload_piece_count(count_pieces(payload_size)),
+        data_size(inline_block_count * kBlockSize) {
+    const size_t data_count = data_size == 0 ? 0 : count_pieces(data_size);
+    const size_t min_payload_count = payload_piece_count * (data_size == 0 ? 1 : 2);
+    const size_t min_parity_count = has_parity ? 1 + data_count / kDataSectorsPerParitySector : 0;
+    block_count = (min_payload_count + data_count + min_parity_count + kSectorsPerBlock - 1) /
+                  kSectorsPerBlock;
+    data_start = has_parity ? min_payload_count : count_sectors() - data_count;
+    parity_start = data_start + data_count;
+  }
+  explicit RecordLayout(const SectorHeader& header)
+      : RecordLayout(header.payload_size, header.inline_block_count, header.has_parity != 0) {}
+
+  size_t count_sectors() const { return block_count * kSectorsPerBlock; }
+  size_t count_parity_sectors() const { return count_sectors() - parity_start; }
+
+  size_t payload_piece_count;
+  size_t data_size;
+  size_t block_count;
+  size_t data_start;
+  size_t parity_start;
+};
+
+uint64_t count_journal_blocks(size_t payload_size, size_t inline_block_count,
+                              FormatVersion version) {
+  return RecordLayout(payload_size, inline_block_count,
+                      needs_parity(payload_size, inline_block_count, version))
+      .block_count;
 }
 
 Buffer encode_journal_record(JournalIdentity identity, uint64_t position, uint64_t durable_position,
                              std::span<const std::byte> payload,
-                             std::span<const std::byte> inline_data) {
-  const auto inline_block_count = static_cast<uint32_t>(inline_data.size() / kBlockSize);
-  Buffer record = Buffer::allocate_zeroed(count_journal_blocks(payload.size(), inline_block_count) *
-                                          kBlockSize);
-  const size_t piece_count = count_pieces(payload.size());
-  const size_t payload_sector_count = count_payload_sectors(payload.size(), inline_block_count);
+                             std::span<const std::byte> inline_data, FormatVersion version) {
   SectorHeader header{
-      0, identity.generation, position, durable_position, static_cast<uint32_t>(payload.size()),
-      0, inline_block_count};
-  for (; header.number < record.size() / kSectorSize; ++header.number) {
-    const auto sector = record.get_bytes().subspan(header.number * kSectorSize, kSectorSize);
-    const auto rest =
-        header.number < payload_sector_count
-            ? payload.subspan(header.number % piece_count * kPieceSize)
-            : inline_data.subspan((header.number - payload_sector_count) * kPieceSize);
+      .generation = identity.generation,
+      .record_position = position,
+      .durable_position = durable_position,
+      .payload_size = static_cast<uint32_t>(payload.size()),
+      .has_parity =
+          needs_parity(payload.size(), inline_data.size() / kBlockSize, version) ? 1U : 0U,
+      .inline_block_count = static_cast<uint32_t>(inline_data.size() / kBlockSize)};
+  const RecordLayout layout(header);
+  Buffer record = Buffer::allocate_zeroed(layout.block_count * kBlockSize);
+  for (size_t number = 0; number < layout.count_sectors(); ++number, ++header.number) {
+    const auto sector = record.get_bytes().subspan(number * kSectorSize, kSectorSize);
     std::memcpy(sector.data(), &header, sizeof(header));
-    std::copy_n(rest.begin(), std::min(rest.size(), kPieceSize), &sector[sizeof(header)]);
+    std::byte* const piece = &sector[sizeof(header)];
+    if (number < layout.parity_start) {
+      const auto rest = number < layout.data_start
+                            ? payload.subspan(number % layout.payload_piece_count * kPieceSize)
+                            : inline_data.subspan((number - layout.data_start) * kPieceSize);
+      std::copy_n(rest.begin(), std::min(rest.size(), kPieceSize), piece);
+    } else {
+      const size_t stride = layout.count_parity_sectors();
+      for (size_t distance = stride; distance <= number; distance += stride) {
+        xor_piece(piece, piece - distance * kSectorSize);
+      }
+    }
     const uint64_t hash = hash_sector(sector, identity.store_id);
     std::memcpy(sector.data(), &hash, sizeof(hash));
   }
@@ -135,13 +179,6 @@ struct JournalReader::Sector {
   const std::byte* piece;
 };
 
-struct JournalReader::RecordSize {
-  size_t payload_size = 0;
-  size_t inline_block_count = 0;
-
-  uint64_t count_blocks() const { return count_journal_blocks(payload_size, inline_block_count); }
-};
-
 JournalReader::JournalReader(Buffer journal, JournalIdentity identity, uint64_t start_position)
     : journal_(std::move(journal)),
       identity_(identity),
@@ -149,45 +186,40 @@ JournalReader::JournalReader(Buffer journal, JournalIdentity identity, uint64_t 
       end_position_(start_position + journal_.size() / kBlockSize) {}
 
 std::optional<JournalRecord> JournalReader::read_record() {
-  const std::optional<RecordSize> size = find_record_size();
-  if (!size) {
+  const std::optional<Sector> first = find_header_sector();
+  if (!first) {
     return std::nullopt;
   }
-  const size_t piece_count = count_pieces(size->payload_size);
-  const size_t sector_count = count_payload_sectors(size->payload_size, size->inline_block_count);
-  std::vector<std::byte> payload;
-  uint64_t durable_position = 0;
-  for (size_t piece = 0; piece < piece_count; ++piece) {
-    size_t number = piece;
-    Sector sector = read_sector(number);
-    while (sector.kind != SectorKind::kCurrent) {
-      number += piece_count;
-      if (number >= sector_count) {
+  const RecordLayout layout(first->header);
+  std::vector<std::byte> payload(layout.payload_piece_count * kPieceSize);
+  for (size_t piece = 0; piece < layout.payload_piece_count; ++piece) {
+    for (size_t number = piece;
+         !read_piece(layout, number, std::span(payload).subspan(piece * kPieceSize, kPieceSize));) {
+      number += layout.payload_piece_count;
+      if (number >= layout.data_start) {
         count_rare_path<"store.incomplete_record">();
         return std::nullopt;
       }
-      sector = read_sector(number);
     }
-    durable_position = sector.header.durable_position;
-    payload.insert(payload.end(), sector.piece, sector.piece + kPieceSize);
   }
-  payload.resize(size->payload_size);
+  payload.resize(first->header.payload_size);
   JournalRecord record{.payload = std::move(payload),
-                       .inline_data = read_inline_data(*size),
-                       .is_inline = size->inline_block_count > 0,
+                       .inline_data = read_inline_data(layout),
+                       .is_inline = layout.data_size > 0,
                        .position = position_,
-                       .durable_position = durable_position};
-  for (uint64_t number = 0; number < size->count_blocks() * kSectorsPerBlock; ++number) {
+                       .durable_position = first->header.durable_position};
+  for (uint64_t number = 0; number < layout.count_sectors(); ++number) {
     record.has_unwritten_sector |= read_sector(number).kind == SectorKind::kOld;
   }
-  position_ += size->count_blocks();
+  position_ += layout.block_count;
   return record;
 }
 
 Result<JournalReader::End> JournalReader::classify_end() const {
   const uint64_t sector_count = (end_position_ - position_) * kSectorsPerBlock;
+  const std::optional<Sector> first = find_header_sector();
   const uint64_t record_sector_count =
-      find_record_size().value_or(RecordSize{}).count_blocks() * kSectorsPerBlock;
+      first ? RecordLayout(first->header).count_sectors() : kSectorsPerBlock;
   // No record starts at the end of the ring until a checkpoint has moved that end.
   bool is_unacknowledged = sector_count == 0;
   for (uint64_t number = 0; number < sector_count; ++number) {
@@ -214,30 +246,52 @@ JournalReader::Sector JournalReader::read_sector(uint64_t number) const {
   return sector;
 }
 
-std::optional<JournalReader::RecordSize> JournalReader::find_record_size() const {
+std::optional<JournalReader::Sector> JournalReader::find_header_sector() const {
   for (uint64_t number = 0; number < kSectorsPerBlock; ++number) {
     const Sector sector = read_sector(number);
-    const RecordSize size{sector.header.payload_size, sector.header.inline_block_count};
-    if (sector.kind == SectorKind::kCurrent && size.count_blocks() <= end_position_ - position_) {
-      return size;
+    if (sector.kind == SectorKind::kCurrent &&
+        RecordLayout(sector.header).block_count <= end_position_ - position_) {
+      return sector;
     }
   }
   return std::nullopt;
 }
 
-Buffer JournalReader::read_inline_data(const RecordSize& size) const {
-  if (size.inline_block_count == 0) {
+bool JournalReader::read_piece(const RecordLayout& layout, size_t number,
+                               std::span<std::byte> piece) const {
+  if (const Sector sector = read_sector(number); sector.kind == SectorKind::kCurrent) {
+    std::memcpy(piece.data(), sector.piece, piece.size());
+    return true;
+  }
+  const size_t stride = layout.count_parity_sectors();
+  if (stride == 0) {
+    return false;
+  }
+  std::array<std::byte, kPieceSize> sum{};
+  for (size_t other = number % stride; other < layout.count_sectors(); other += stride) {
+    const Sector sector = read_sector(other);
+    if (sector.kind == SectorKind::kCurrent) {
+      xor_piece(sum.data(), sector.piece);
+    } else if (other != number) {
+      return false;
+    }
+  }
+  count_rare_path<"store.sector_rebuilt">();
+  std::memcpy(piece.data(), sum.data(), piece.size());
+  return true;
+}
+
+Buffer JournalReader::read_inline_data(const RecordLayout& layout) const {
+  if (layout.data_size == 0) {
     return {};
   }
-  Buffer data = Buffer::allocate(size.inline_block_count * kBlockSize);
-  uint64_t number = count_payload_sectors(size.payload_size, size.inline_block_count);
+  Buffer data = Buffer::allocate(layout.data_size);
   for (size_t offset = 0; offset < data.size(); offset += kPieceSize) {
-    const Sector sector = read_sector(number++);
-    if (sector.kind != SectorKind::kCurrent) {
+    if (!read_piece(layout, layout.data_start + offset / kPieceSize,
+                    data.get_bytes().subspan(offset, std::min(kPieceSize, data.size() - offset)))) {
       count_rare_path<"store.incomplete_inline_data">();
       return {};
     }
-    std::memcpy(data.data() + offset, sector.piece, std::min(kPieceSize, data.size() - offset));
   }
   return data;
 }

@@ -7,10 +7,12 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/version.h"
 
 // A journal record is whole blocks, and every sector of it validates itself. The payload is cut
-// into pieces of one sector, which repeat until the blocks are full. The pieces of any inline data
-// come last, once each. A position counts blocks.
+// into pieces of one sector, which repeat until the blocks are full. An inline record has the
+// payload twice, the data once, and then parity, as has a large payload after its one copy. A
+// position counts blocks.
 namespace steadydisk {
 
 // Set in each generation of releases 0.1.0 and 0.2.0, which wrote a record in parallel with its
@@ -34,7 +36,7 @@ struct JournalIdentity {
 struct JournalRecord {
   std::vector<std::byte> payload;
   // A copy of the blocks that the payload's entries write. Empty if the record has none, or if a
-  // piece of it is missing.
+  // piece of it is lost.
   Buffer inline_data;
   bool is_inline = false;
   // A sector has intact older contents, so the write of the record never completed.
@@ -44,13 +46,17 @@ struct JournalRecord {
 };
 
 inline constexpr size_t kMaxInlineBlockCount = 4;
+// A record of an older version has further copies of its payload instead of parity.
+inline constexpr FormatVersion kJournalParityVersion = 4;
 
-uint64_t count_journal_blocks(size_t payload_size, size_t inline_block_count);
+uint64_t count_journal_blocks(size_t payload_size, size_t inline_block_count,
+                              FormatVersion version);
 
 // Every record that starts below `durable_position` had been durable when this one was written.
 Buffer encode_journal_record(JournalIdentity identity, uint64_t position, uint64_t durable_position,
                              std::span<const std::byte> payload,
-                             std::span<const std::byte> inline_data = {});
+                             std::span<const std::byte> inline_data = {},
+                             FormatVersion version = kNewestVersion);
 
 // A block of the ring that the generation of `identity` has not written yet.
 Buffer encode_unwritten_block(JournalIdentity identity);
@@ -59,6 +65,8 @@ Buffer encode_unwritten_block(JournalIdentity identity);
 // belong to a record at that position, and otherwise it may be of any earlier cycle.
 bool is_journal_block_intact(std::span<const std::byte> block, JournalIdentity identity,
                              uint64_t ring_block_count, uint64_t position, bool is_live);
+
+struct RecordLayout;
 
 // Reads the records from an in-memory copy of the whole journal.
 class JournalReader {
@@ -79,12 +87,14 @@ class JournalReader {
 
  private:
   struct Sector;
-  struct RecordSize;
 
   // `number` counts sectors from the start of the record at `position_`.
   Sector read_sector(uint64_t number) const;
-  std::optional<RecordSize> find_record_size() const;
-  Buffer read_inline_data(const RecordSize& size) const;
+  // The first current sector of the record's first block.
+  std::optional<Sector> find_header_sector() const;
+  // Fills `piece` from sector `number` or, if that is not current, from its parity class.
+  bool read_piece(const RecordLayout& layout, size_t number, std::span<std::byte> piece) const;
+  Buffer read_inline_data(const RecordLayout& layout) const;
 
   Buffer journal_;
   JournalIdentity identity_;

@@ -53,7 +53,8 @@ class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
           (first.error().code == ErrorCode::kInvalidArgument ? second : first).error()));
       return;
     }
-    superblock_ = !second || (first && first->write_count > second->write_count) ? *first : *second;
+    const bool is_first_newer = !second || (first && first->write_count > second->write_count);
+    superblock_ = is_first_newer ? *first : *second;
     if (superblock_.block_count > device_.get_size() / kBlockSize) {
       on_done_(make_error(ErrorCode::kCorruption,
                           "the device has size_bytes={}, but was formatted with size_bytes={}",
@@ -63,8 +64,10 @@ class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
                           "the superblocks have store_id={} and store_id={}", first->store_id,
                           second->store_id));
     } else {
-      on_done_(LoadedSuperblock{superblock_,
-                                first && second && first->write_count == second->write_count});
+      on_done_(
+          LoadedSuperblock{superblock_, first && second && first->write_count == second->write_count
+                                            ? std::nullopt
+                                            : std::optional<uint64_t>(is_first_newer ? 1 : 0)});
     }
   }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/random.h"
 #include "store/persistence/superblock.h"
 
@@ -7,7 +9,7 @@ namespace steadydisk {
 
 struct LoadedSuperblock {
   Superblock superblock;
-  bool are_copies_equal = true;
+  std::optional<uint64_t> stale_copy_index;
 };
 
 // Finds the current superblock, or formats a blank device if `format_if_blank` is set. It writes to
