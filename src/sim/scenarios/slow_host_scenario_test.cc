@@ -78,7 +78,8 @@ TEST_F(SlowHostTest, BalancerStopsReturningPrimariesToANodeBehindASlowLink) {
       }
       world.run_for(50ms);
     }
-    return get_gateway_statistics().handoff_count();
+    // It includes the handoffs. A sudden delay first makes the node suspect, which causes none.
+    return get_gateway_statistics().takeover_request_count();
   };
   const std::string primary =
       execute_request("list_volumes { name: 'wide' }")->volumes(0).groups(0).primary();
@@ -86,6 +87,8 @@ TEST_F(SlowHostTest, BalancerStopsReturningPrimariesToANodeBehindASlowLink) {
   const uint64_t initial_count = write_all_groups(100s);
   EXPECT_GT(initial_count, 0);
   EXPECT_LE(write_all_groups(100s), initial_count + 2);
+  const proto::ClusterStatus status = get_status();
+  EXPECT_EQ(std::ranges::find(status.nodes(), primary, &proto::NodeInfo::name)->primary_count(), 0);
 }
 
 TEST_F(SlowHostTest, DeviceStallsCauseNoHandoffAndNoLateWrite) {
