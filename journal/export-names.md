@@ -48,8 +48,29 @@ A restored catalog lacks later marks. Refusing all names on every gateway is saf
 A state file can be outdated, so any other gateway falls back. A gateway also registers with the sequence of its marks, which reveals a restore that nothing else does.
 That closed an expected failure (`UnmarkedRestoreTest`) by accident.
 
-One case remains: a restore without `catalog restore` that no node or gateway notices, because the gateway has lost its marks too, or had joined after the backup and exports nothing.
-A plain name can then be admitted. A token cannot.
+The invariant: a leader trusts a gateway's marks only after comparing them with that gateway's copy. Without a copy it marks all names.
+
+| Registration | Why marks may be missing |
+| --- | --- |
+| A known gateway has no copy, at its first registration with this leader | Nothing tells a failover from a restore. A later loss of the file costs nothing, since the leader has compared already. |
+| An unknown gateway has a state file | Its record was removed or lost. |
+| An unknown gateway has none, after a merge or the rise (`may_lack_gateways`) | It may have joined after the backup. This was open even with `catalog restore`. |
+
+An independent reading found three more gaps, each now with a test that failed:
+
+- A restored catalog's sequence overtook a silent gateway's, after a few snapshot deletions. The comparison now uses `published_sequence`, which rises only while the gateway is connected.
+- A snapshot's attachment changes no group and no sequence, so a restore ended it without a mark. It now raises the sequence.
+- `--forget-clients` for any name erased the compacted marks of all volumes, because it took a mark without tokens for an empty one.
+
+### What no rule can cover
+
+Take two histories. In the first, a backup is taken, gateway G joins, a volume is created, used through its plain name and deleted, G loses its state file, and etcd is restored without the command.
+In the second, only the manager restarts, and G is a new machine. The catalog and G's state are equal, and no node has a group of that volume. Then a volume of that name is attached to G,
+and a client sends the plain name, with the same bytes in both. It must be refused in the first, and admitted in the second, or else plain names never work on a new gateway.
+The same holds for a known gateway whose state file is an old image, or was unwritable: refusing it means refusing after every power loss.
+
+A third copy of the marks on the nodes would not close the case. A leader must attach while some nodes are silent, so the two histories recur with those nodes down.
+The remainder is thus the destruction of every copy of one fact, together with a skipped step of the manual. It is in the limits of recovery. A token needs no stored fact, and is not affected.
 
 ## The rise
 
@@ -57,8 +78,17 @@ Converting the ledger's ended records into marks would refuse a running guest wh
 So records from below version 4 stay in force, and admit their own client despite a mark. Later records are advisory. They still make an unforced detach wait for a guest that is
 about to reconnect, and identify a renamed or paused gateway on one machine. Deleting the ledger needs a replacement for those uses.
 
-An export that ended below version 4 has no mark, so the ledger's gaps stay open for its clients. Keeping processes across a new boot id would close the container's case,
-but would need `--forget-clients` after every real reboot, where no token is available yet.
+An export that ended below version 4 has no mark, so the rise marks all names of every gateway, except those of its present exports. `gateway forget-clients --all` is the upgrade step.
+A gateway's sequence is zero until then, so a new leader finishes an interrupted rise.
+
+| Narrower rule | Why the catalog cannot prove it |
+| --- | --- |
+| Only volumes with a grant above zero | A deleted volume may have had the name, and leaves no record. `highest_deleted_volume_id` misses the deletions before 0.2.1. |
+| Only names in the ledger | The ledger's gaps are the bug: a proxy's close erases the record. |
+| Not the names of new snapshots | A deleted snapshot's name is not recorded either. |
+
+An attachment that *began* below version 4 stays exposed until it ends. Its own client and the former one send the same name through the same socket, possibly from the same
+process, and 0.2.1 must be able to serve both after a rollback, so neither has a token. Refusing one refuses the running guest at its next reconnection.
 
 ## Wrong guesses
 

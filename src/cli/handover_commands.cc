@@ -20,6 +20,7 @@ struct HandoverArguments {
   bool forgets_clients = false;
   bool is_finished = false;
   bool is_removed = false;
+  bool selects_all_gateways = false;
 };
 
 // Shows where each volume of the reply is attached now.
@@ -65,13 +66,14 @@ Result<> run_fence(const CommandContext& context, const HandoverArguments& argum
 Result<> run_forget_clients(const CommandContext& context, const HandoverArguments& arguments) {
   proto::AdminRequest request;
   request.mutable_forget_clients()->set_gateway(arguments.name);
+  request.mutable_forget_clients()->set_all_gateways(arguments.selects_all_gateways);
   const Result<> result =
       arguments.socket_path.empty()
           ? context.send_request(std::move(request)).map([](const proto::AdminReply& /*reply*/) {})
           : forget_nbd_clients(arguments.socket_path, arguments.name);
   return result.map([&] {
     if (context.is_json) {
-      print_json({{"forgotten", arguments.name}});
+      print_json({{"forgotten", arguments.selects_all_gateways ? "*" : arguments.name}});
     }
   });
 }
@@ -91,11 +93,15 @@ void add_handover_commands(CLI::App& volume_group, CLI::App& gateway_group,
       run_forget_clients);
 
   forget.footer("");
-  forget.add_option("NAME", arguments->name, "The gateway, or with --socket an export")->required();
+  CLI::App& scope = *forget.add_option_group("Scope")->require_option(1);
+  scope.add_option("NAME", arguments->name, "The gateway, or with --socket an export");
+  CLI::Option* all_flag = scope.add_flag("--all", arguments->selects_all_gateways,
+                                         "Every gateway, including those that join later");
   forget
       .add_option("--socket", arguments->socket_path,
                   "The gateway's NBD socket, for clients from before `upgrade finalize`")
-      ->type_name("PATH");
+      ->type_name("PATH")
+      ->excludes(all_flag);
   migrate.add_option("NAME", arguments->names)->required()->check(name_validator);
   fence.add_option("NAME", arguments->name)->required()->check(name_validator);
   CLI::App& action = *migrate.add_option_group("Action")->require_option(1);

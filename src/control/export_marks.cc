@@ -111,16 +111,21 @@ bool add_export_mark(proto::ExportMarks& marks, std::span<const NamedExport> exp
 }
 
 void mark_all_names(proto::ExportMarks& marks, std::span<const NamedExport> kept_exports) {
+  // One mark for each volume, and then one for each volume's snapshots.
+  std::map<std::pair<bool, std::string>, std::vector<NamedExport>> batches;
+  for (const NamedExport& target : kept_exports) {
+    if (is_plain_name_allowed(marks, target)) {
+      const ExportName name = split_export_name(target.name);
+      batches[{name.snapshot.has_value(), name.volume}].push_back(target);
+    }
+  }
   proto::ExportMarks kept;
   kept.set_sequence(marks.sequence() + 1);
+  kept.set_published_sequence(marks.published_sequence());
   size_t size_bytes = 0;
-  for (const bool is_snapshot : {false, true}) {
-    for (const NamedExport& target : kept_exports) {
-      if (split_export_name(target.name).snapshot.has_value() == is_snapshot &&
-          size_bytes < kMaxMarkBytes / 2 && is_plain_name_allowed(marks, target) &&
-          add_export_mark(kept, {&target, 1})) {
-        size_bytes += kept.marks().rbegin()->ByteSizeLong();
-      }
+  for (const auto& [key, exports] : batches) {
+    if (size_bytes < kMaxMarkBytes / 2 && add_export_mark(kept, exports)) {
+      size_bytes += kept.marks().rbegin()->ByteSizeLong();
     }
   }
   kept.set_is_incomplete(true);
@@ -175,7 +180,7 @@ void clear_export_marks(proto::ExportMarks& marks, const std::string& name) {
     }
   }
   erase_marks(marks, [&](const proto::ExportMark& mark) {
-    return mark.volume_name() == name || mark.tokens().empty();
+    return mark.volume_name() == name || mark.name_hashes().empty();
   });
   if (marks.is_incomplete() && !is_name_confirmed(marks, name)) {
     marks.add_confirmed_names(name);

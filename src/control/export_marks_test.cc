@@ -54,5 +54,16 @@ TEST(ExportMarksTest, FallbackKeepsOnlyAllowedAndConfirmedNames) {
   EXPECT_FALSE(is_plain_name_allowed(marks, {"other", 6}));
 }
 
+TEST(ExportMarksTest, ConfirmationKeepsTheCompactedMarksOfOtherNames) {
+  proto::ExportMarks marks;
+  for (uint64_t index = 1; !compact_export_marks(marks); ++index) {
+    mark_export(marks, {fmt::format("v@{}", index), index});
+  }
+  clear_export_marks(marks, "w");
+  clear_export_marks(marks, "v@2");
+  EXPECT_FALSE(is_plain_name_allowed(marks, {"v@1", 9999}));
+  EXPECT_TRUE(is_plain_name_allowed(marks, {"v@2", 9999}));
+}
+
 }  // namespace
 }  // namespace steadydisk

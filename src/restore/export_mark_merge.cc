@@ -28,6 +28,7 @@ proto::ExportMarks adopt_marks(uint64_t cluster_id, const proto::GatewayInventor
   if (!inventory.is_from_manager() || exceeds_mark_limit(marks)) {
     mark_all_names(marks, exports);
   }
+  marks.set_published_sequence(marks.sequence());
   return marks;
 }
 
@@ -40,6 +41,7 @@ void merge_export_marks(CatalogContents& catalog, const ClusterInventory& invent
                            [](const auto& entry) { return entry.second.has_export_marks(); })) {
     return;
   }
+  catalog.cluster->set_may_lack_gateways(true);
   const uint64_t cluster_id = catalog.cluster->cluster_id();
   std::map<std::string, std::vector<NamedExport>> recorded_exports;  // By gateway name.
   for (const proto::VolumeRecord& volume : catalog.volumes) {

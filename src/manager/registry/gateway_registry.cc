@@ -79,10 +79,8 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
   }
   GatewayState& gateway =
       known != nullptr && !known->is_removed ? *known : state.add_gateway(request.name());
-  // A gateway that was removed must not pass for evidence of a catalog restore.
-  if (request.export_mark_sequence() > gateway.export_marks.sequence()) {
-    gateway.export_marks.set_sequence(request.export_mark_sequence());
-    state.save_gateway(gateway);
+  if (known == nullptr) {
+    initialize_export_marks(state, gateway, request);
   }
   // The process that has passed its identity check is the original, whichever registers first.
   Result<Admission> admission =
@@ -97,6 +95,9 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
   }
   if (admission != Admission::kAdmitted) {
     return admission;
+  }
+  if (known != nullptr) {
+    verify_export_marks(state, gateway, request);
   }
   context_.server.close_connection(gateway.presence.connection_id);
   handle_close(gateway.presence.connection_id);

@@ -45,6 +45,22 @@ void mark_exports(ClusterState& state, const std::string& gateway_name,
   }
 }
 
+void mark_all_new_names(const ClusterState& state, GatewayState& gateway) {
+  mark_all_names(gateway.export_marks, list_gateway_exports(state, gateway));
+}
+
+bool has_registered_with_leader(const GatewayState& gateway) {
+  return gateway.presence.session_id != 0;
+}
+
+void record_published_sequence(ClusterState& state, GatewayState& gateway) {
+  proto::ExportMarks& marks = gateway.export_marks;
+  if (marks.published_sequence() != marks.sequence()) {
+    marks.set_published_sequence(marks.sequence());
+    state.publish_export_marks(gateway);
+  }
+}
+
 }  // namespace
 
 NamedExport make_attachment_export(const ClusterState& state, const proto::VolumeRecord& record,
@@ -113,6 +129,48 @@ void mark_ended_snapshot(ClusterState& state, const VolumeState& volume,
       mark_exports(state, gateway_name, {make_snapshot_export(state, volume.record, previous)});
     }
   }
+  if (present == volume.snapshots.end() || !has_export_tokens(state)) {
+    return;
+  }
+  // No group records a snapshot's attachment, so only a new sequence can reveal its loss.
+  for (const std::string& gateway_name : present->second.gateways()) {
+    if (std::ranges::count(previous.gateways(), gateway_name) == 0) {
+      commit_export_marks(state, *state.find_gateway(gateway_name));
+    }
+  }
+}
+
+void mark_names_of_upgraded_gateways(ClusterState& state) {
+  for (const auto& [name, unused] : state.get_gateways()) {
+    GatewayState& gateway = *state.find_gateway(name);
+    if (has_export_tokens(state) && gateway.export_marks.sequence() == 0) {
+      mark_all_new_names(state, gateway);
+      commit_export_marks(state, gateway);
+    }
+  }
+}
+
+void initialize_export_marks(ClusterState& state, GatewayState& gateway,
+                             const proto::RegisterGateway& request) {
+  if (!has_export_tokens(state)) {
+    return;
+  }
+  gateway.export_marks.set_sequence(request.export_mark_sequence());
+  if (request.cluster_id() != 0 || state.get_cluster_record().may_lack_gateways()) {
+    mark_all_new_names(state, gateway);
+  }
+  commit_export_marks(state, gateway);
+  record_published_sequence(state, gateway);
+}
+
+void verify_export_marks(ClusterState& state, GatewayState& gateway,
+                         const proto::RegisterGateway& request) {
+  if (has_export_tokens(state) && request.export_mark_sequence() == 0 &&
+      !has_registered_with_leader(gateway)) {
+    mark_all_new_names(state, gateway);
+    commit_export_marks(state, gateway);
+  }
+  record_published_sequence(state, gateway);
 }
 
 void apply_mark_report(ClusterState& state, GatewayState& gateway) {
@@ -136,8 +194,8 @@ void inherit_export_marks(ClusterState& state, GatewayState& gateway,
   for (const proto::ExportMark& mark : inherited.marks()) {
     (*gateway.export_marks.add_marks() = mark).clear_id();
   }
-  if (inherited.is_incomplete()) {
-    mark_all_names(gateway.export_marks, list_gateway_exports(state, gateway));
+  if (inherited.is_incomplete() || !has_registered_with_leader(predecessor)) {
+    mark_all_new_names(state, gateway);
   }
   commit_export_marks(state, gateway);
 }
@@ -145,9 +203,12 @@ void inherit_export_marks(ClusterState& state, GatewayState& gateway,
 void commit_export_marks(ClusterState& state, GatewayState& gateway) {
   proto::ExportMarks& marks = gateway.export_marks;
   if (exceeds_mark_limit(marks)) {
-    mark_all_names(marks, list_gateway_exports(state, gateway));
+    mark_all_new_names(state, gateway);
   }
   marks.set_sequence(marks.sequence() + 1);
+  if (gateway.presence.connection_id != 0) {
+    marks.set_published_sequence(marks.sequence());
+  }
   state.publish_export_marks(gateway);
 }
 

@@ -25,6 +25,19 @@ void mark_ended_attachments(ClusterState& state, VolumeState& volume);
 void mark_ended_snapshot(ClusterState& state, const VolumeState& volume,
                          const proto::SnapshotRecord& previous);
 
+// Exports that have ended below cluster version 4 have no marks, so this marks all names of each
+// gateway from that time. Call after the rise, and when a leader starts, which may have to finish
+// it.
+void mark_names_of_upgraded_gateways(ClusterState& state);
+// Call for a gateway that has just got its record. It marks all names if the gateway may have had
+// another record, which was removed or lost.
+void initialize_export_marks(ClusterState& state, GatewayState& gateway,
+                             const proto::RegisterGateway& request);
+// Call for any other admitted registration, before it is in `gateway.presence`. Only the gateway's
+// copy of the marks shows this leader that no restore has lost any. Without one, all are marked.
+void verify_export_marks(ClusterState& state, GatewayState& gateway,
+                         const proto::RegisterGateway& request);
+
 // Call after each heartbeat. It clears the marks that the gateway reports as clean.
 void apply_mark_report(ClusterState& state, GatewayState& gateway);
 // The clients of `predecessor` reach `gateway`, which has taken over its socket.

@@ -94,7 +94,8 @@ std::optional<std::string> find_gateway_evidence(ClusterState& state,
   if (digest != 0 && (gateway == nullptr || gateway->unknown_volume_digest != digest)) {
     return fmt::format("gateway '{}' exports unknown volumes", request.name());
   }
-  if (gateway != nullptr && request.export_mark_sequence() > gateway->export_marks.sequence()) {
+  if (gateway != nullptr &&
+      request.export_mark_sequence() > gateway->export_marks.published_sequence()) {
     return fmt::format("gateway '{}' has newer export marks", request.name());
   }
   return std::nullopt;

@@ -64,13 +64,13 @@ class ExportNameTest : public RestoreFixture {
     run_request(kCreateSnapshotRequest);
     return run_request("list_snapshots {}").snapshots(0).nbd_export();
   }
-  void kill_gateway() {
+  void kill_gateway(size_t gateway_index = 0) {
     volume.reset();
-    get_gateway(0).crash(CrashKind::kKill);
+    get_gateway(gateway_index).crash(CrashKind::kKill);
     world.run_for(10ms);
   }
-  void start_gateway() {
-    get_gateway(0).start();
+  void start_gateway(size_t gateway_index = 0) {
+    get_gateway(gateway_index).start();
     world.run_for(5s);
   }
   void restart_manager() {
@@ -83,6 +83,28 @@ class ExportNameTest : public RestoreFixture {
     volume = open_export("v", 1);
     ASSERT_TRUE(write_chunk(0, 2));
     volume.reset();
+  }
+  void create_and_attach(const std::string& name, size_t gateway_index) {
+    run_request(fmt::format("create_volumes {{ names: '{}' size_bytes: 4194304 }}", name));
+    run_request(
+        fmt::format("attach_volumes {{ names: '{}' gateway: 'gateway{}' }}", name, gateway_index));
+  }
+  // Afterwards no node has any state of the volume "w", and the gateway is down.
+  void lose_client_of_deleted_volume(size_t gateway_index) {
+    create_and_attach("w", gateway_index);
+    lose_connection("w", gateway_index);
+    run_request("detach_volumes { names: 'w' force: true }");
+    run_request("delete_volumes { names: 'w' }");
+    world.run_for(5s);
+    kill_gateway(gateway_index);
+  }
+  void take_backup_without_second_gateway() {
+    kill_gateway(1);
+    run_request("fence_gateway { name: 'gateway1' remove: true }");
+    get_gateway(1).get_state_file().set_contents("");
+    world.run_for(1s);
+    take_backup();
+    start_gateway(1);
   }
   void expect_attachment_replaced(const std::string& former_name) {
     world.run_for(5s);
@@ -288,6 +310,138 @@ TEST_F(ExportNameTest, RestoreKeepsTheRecordedNamesOfASilentGateway) {
   run_request("attach_volumes { names: 'w' gateway: 'gateway0' }");
   EXPECT_TRUE(can_connect("v"));
   EXPECT_FALSE(can_connect("w"));
+}
+
+TEST_F(ExportNameTest, UndetectedRestoreMarksAllNamesOfAGatewayWithoutAStateFile) {
+  take_backup();
+  lose_client_of_deleted_volume(0);
+  get_gateway(0).get_state_file().set_contents("");
+  start_restore();
+  start_gateway();
+  create_and_attach("w", 0);
+  EXPECT_FALSE(can_connect("w"));
+  EXPECT_TRUE(can_connect("v"));
+}
+
+TEST_F(ExportNameTest, LostStateFileOrFailoverAloneMarksNoName) {
+  kill_gateway();
+  get_gateway(0).get_state_file().set_contents("");
+  start_gateway();
+  for (const size_t gateway_index : {0, 1}) {
+    kill_gateway(gateway_index);
+    restart_manager();
+    start_gateway(gateway_index);
+    const std::string name = fmt::format("w{}", gateway_index);
+    create_and_attach(name, gateway_index);
+    EXPECT_TRUE(can_connect(name, gateway_index));
+  }
+}
+
+TEST_F(ExportNameTest, UndetectedRestoreMarksAllNamesOfAGatewayThatHasJoinedSince) {
+  take_backup_without_second_gateway();
+  lose_client_of_deleted_volume(1);
+  start_restore();
+  start_gateway(1);
+  create_and_attach("w", 1);
+  EXPECT_FALSE(can_connect("w", 1));
+}
+
+TEST_F(ExportNameTest, RestoreMarksAllNamesOfAGatewayWithoutARecordOrAStateFile) {
+  take_backup_without_second_gateway();
+  lose_client_of_deleted_volume(1);
+  get_gateway(1).get_state_file().set_contents("");
+  mark_backup();
+  restore_backup();
+  start_gateway(1);
+  create_and_attach("w", 1);
+  EXPECT_FALSE(can_connect("w", 1));
+}
+
+TEST_F(ExportNameTest, ConfirmationForAllGatewaysCoversThoseThatJoinLater) {
+  take_backup_without_second_gateway();
+  kill_gateway(1);
+  get_gateway(1).get_state_file().set_contents("");
+  mark_backup();
+  restore_backup();
+  run_request("forget_clients { all_gateways: true }");
+  restart_manager();
+  start_gateway(1);
+  create_and_attach("w", 1);
+  EXPECT_TRUE(can_connect("w", 1));
+}
+
+TEST_F(ExportNameTest, MarksOfARestoredCatalogDoNotHideTheNewerOnesOfASilentGateway) {
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_TRUE(create_snapshot(fmt::format("s{}", index)));
+  }
+  take_backup();
+  lose_client_of_deleted_volume(0);
+  start_restore();
+  wait_for_merge();
+  for (int index = 0; index < 4; ++index) {
+    run_request(fmt::format("delete_snapshots {{ snapshot: 's{}' force: true }}", index));
+  }
+  start_gateway();
+  wait_for_merge();
+  create_and_attach("w", 0);
+  EXPECT_FALSE(can_connect("w"));
+}
+
+TEST_F(ExportNameTest, GatewayRevealsARestoreThatLosesTheAttachmentOfASnapshot) {
+  const std::string attach_request = "attach_volumes { names: 'v@s' gateway: 'gateway1' }";
+  run_request(kCreateSnapshotRequest);
+  world.run_for(1s);
+  take_backup();
+  run_request(attach_request);
+  lose_connection("v@s", 1);
+  restore_backup();
+  replace_snapshot();
+  run_request(attach_request);
+  EXPECT_FALSE(can_connect("v@s", 1));
+}
+
+class UpgradedExportNameTest : public ExportNameTest {
+ protected:
+  UpgradedExportNameTest() { select_cluster_version(kPreviousVersion); }
+
+  // The ledger takes the proxy's close for the end of its client.
+  void lose_proxied_connection(const std::string& name, size_t gateway_index = 0) {
+    connect_client(name, gateway_index).value()->record_client_end(Volume::ClientEnd::kClosed);
+  }
+  void finalize_upgrade() {
+    restart_manager();
+    ASSERT_EQ(wait_until_healthy(), std::nullopt);
+    run_request("finalize_upgrade {}");
+  }
+};
+
+TEST_F(UpgradedExportNameTest, FinalizationMarksEveryNameExceptThoseOfPresentExports) {
+  run_request(kCreateSnapshotRequest);
+  lose_proxied_connection("v@s");
+  run_request("delete_snapshots { snapshot: 's' force: true }");
+  create_and_attach("w", 1);
+  lose_proxied_connection("w", 1);
+  run_request("detach_volumes { names: 'w' force: true }");
+  run_request("delete_volumes { names: 'w' }");
+  finalize_upgrade();
+  run_request(kCreateSnapshotRequest);
+  create_and_attach("w", 1);
+  EXPECT_TRUE(can_connect("v"));
+  EXPECT_FALSE(can_connect("v@s"));
+  EXPECT_FALSE(can_connect("w", 1));
+
+  run_request("forget_clients { all_gateways: true }");
+  restart_manager();
+  EXPECT_TRUE(can_connect("v@s"));
+  EXPECT_TRUE(can_connect("w", 1));
+}
+
+TEST_F(UpgradedExportNameTest, ConfirmationDoesNotCoverAnExportThatSpansTheFinalization) {
+  lose_proxied_connection("v");
+  finalize_upgrade();
+  run_request("forget_clients { all_gateways: true }");
+  attach_again();
+  EXPECT_FALSE(can_connect("v"));
 }
 
 }  // namespace
