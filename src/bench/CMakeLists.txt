@@ -1,3 +1,4 @@
+add_subdirectory(cost)
 add_subdirectory(emulation)
 add_subdirectory(load)
 add_subdirectory(report)
