@@ -22,11 +22,11 @@ from support.process_cluster import ProcessCluster
 
 class PowerLossInjector:
     def __init__(self, cluster: ProcessCluster, recorder: Recorder, seed: int,
-                 garbles_sector: bool) -> None:
+                 garbles_sectors: bool) -> None:
         self.cluster = cluster
         self.recorder = recorder
         self.random = random.Random(seed)
-        self.garbles_sector = garbles_sector
+        self.garbles_sectors = garbles_sectors
         self.unflushed_block_count = 0
 
     def cut_power(self) -> None:
@@ -39,7 +39,7 @@ class PowerLossInjector:
         self.cluster.kill_processes(*self.cluster.processes)
         for device in devices:
             self.unflushed_block_count += device.tear_unflushed_writes(
-                self.random.random(), self.garbles_sector and device is devices[0])
+                self.random.random(), self.garbles_sectors)
             device.clear_rules()
 
     def start_processes(self, missing_node: Optional[str]) -> None:
@@ -79,7 +79,7 @@ def parse_options(arguments: Sequence[object]) -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--capacity-mib", type=int, default=384)
     parser.add_argument("--garble", action="store_true",
-                        help="each power loss also destroys one unflushed sector of one device")
+                        help="a power loss also destroys one sector of each unflushed write")
     parser.add_argument("--upgrade", action="store_true",
                         help="in the first half, each daemon restarts with this or the previous "
                              "release at random; then the upgrade is finalized")

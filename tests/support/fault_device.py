@@ -73,9 +73,9 @@ class FaultDevice:
         """Reverts `blocks` to their durable contents, and returns how many were unflushed."""
         return int(self.call_server("discard_unflushed_writes", blocks.start, blocks.stop))
 
-    def tear_unflushed_writes(self, seed: float, garbles_sector: bool = False) -> int:
+    def tear_unflushed_writes(self, seed: float, garbles_sectors: bool = False) -> int:
         """Reverts random unflushed sectors, and returns how many blocks were unflushed.
 
-        With `garbles_sector`, one unflushed sector gets neither its old nor its new contents.
+        With `garbles_sectors`, one sector of each unflushed write gets random contents.
         """
-        return int(self.call_server("tear_unflushed_writes", seed, garbles_sector))
+        return int(self.call_server("tear_unflushed_writes", seed, garbles_sectors))

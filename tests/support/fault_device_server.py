@@ -103,7 +103,7 @@ class FaultServer:
                 self.dirty_blocks.pop(block).durable_contents)
         return len(blocks)
 
-    def tear_unflushed_writes(self, seed: float, garbles_sector: bool) -> int:
+    def tear_unflushed_writes(self, seed: float, garbles_sectors: bool) -> int:
         generator = random.Random(seed)
         loss_probability = generator.choice((0, 0.01, 0.1, 0.5, 1))
         unit_bytes = generator.choice((SECTOR_BYTES, BLOCK_BYTES))
@@ -113,10 +113,12 @@ class FaultServer:
                 if generator.random() < loss_probability:
                     self.image.seek(block * BLOCK_BYTES + start)
                     self.image.write(state.durable_contents[start:start + unit_bytes])
-        if garbles_sector and dirty_blocks:
-            self.image.seek(generator.choice(list(dirty_blocks)) * BLOCK_BYTES
-                            + generator.randrange(0, BLOCK_BYTES, SECTOR_BYTES))
-            self.image.write(generator.randbytes(SECTOR_BYTES))
+        if garbles_sectors:
+            blocks = generator.sample(list(dirty_blocks), len(dirty_blocks))
+            for block in {dirty_blocks[block].write_id: block for block in blocks}.values():
+                self.image.seek(
+                    block * BLOCK_BYTES + generator.randrange(0, BLOCK_BYTES, SECTOR_BYTES))
+                self.image.write(generator.randbytes(SECTOR_BYTES))
         return len(dirty_blocks)
 
     def send_reply(self, request_id: int, payload: bytes = b"", error_number: int = 0) -> None:
