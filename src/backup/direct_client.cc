@@ -95,10 +95,7 @@ void DirectClient::send_renewal() {
 }
 
 Result<std::unique_ptr<Volume>> DirectClient::open_export(const std::string& name) {
-  return exports_->open_volume(name).map([](std::unique_ptr<Volume> volume) {
-    volume->set_background();
-    return volume;
-  });
+  return exports_->open_volume(name);
 }
 
 void DirectClient::wait_until(absl::FunctionRef<bool()> predicate) const {

@@ -42,7 +42,8 @@ Result<> RequestWindow::read_range(const std::vector<Volume*>& sources, Interval
                              }
                              --entry->pending_count;
                              client.notify_waiter();
-                           });
+                           },
+                           {.is_background = true});
     }
     bytes.begin += size;
     result = add_entry(entry);

@@ -16,6 +16,7 @@
 #include "discovery/identity_check.h"
 #include "gateway/client_file.h"
 #include "gateway/client_recovery.h"
+#include "gateway/export/attachment_publisher.h"
 #include "gateway/export/export_table.h"
 #include "gateway/export/gateway_state.pb.h"
 
@@ -109,6 +110,9 @@ class ManagedGateway final : public Gateway {
                     : make_error(ErrorCode::kNotFound,
                                  "cannot open {}: no manager has answered yet", name);
   }
+  std::shared_ptr<void> subscribe_to_attachments(AttachmentHandler on_change) override {
+    return attachment_publisher_.add_subscriber(std::move(on_change));
+  }
   Result<> forget_clients(const std::string& name) override {
     return open_volume(name).and_then([&](const auto&) -> Result<> {
       exports_->get_clients().forget_ended_clients(name);
@@ -147,6 +151,8 @@ class ManagedGateway final : public Gateway {
       are_clients_due_ = true;
       mark_state_changed();
     });
+    exports_->on_attachment =
+        std::bind_front(&AttachmentPublisher::set_attachment, &attachment_publisher_);
     exports_->get_clients().get_start_time = options_.get_start_time;
     exports_->get_clients().get_sequence = [this] { return client_recovery_.get_sequence(); };
     version_subscription_ = runtime_.versions.subscribe_to_rise([this] { mark_state_changed(); });
@@ -570,6 +576,7 @@ class ManagedGateway final : public Gateway {
   Callback<const Error&> on_fatal_error_;
   uint64_t session_id_ = runtime_.get_random("gateway").draw_bits() | 1;
   GatewayMetrics metrics_{runtime_.loop};
+  AttachmentPublisher attachment_publisher_{runtime_.loop};
   ClientRecovery client_recovery_{options_, static_cast<uint16_t>(session_id_ >> 1)};
   ClientFile client_file_{options_.client_file, [this] { schedule_advance(); }};
   uint64_t saving_client_sequence_ = 0;

@@ -36,8 +36,10 @@ TEST_F(LimitTest, IdleTimeSavesOnlyATenthOfASecondOfRequests) {
 TEST_F(LimitTest, BackgroundReadsOfTheVolumeCountToo) {
   set_limits(100, 0);
   world.run_for(10s);
-  volume->set_background();
-  start_reads(1000, kBlockSize);
+  for (int index = 0; index < 1000; ++index) {
+    volume->read(0, kBlockSize, [this](const auto&) { ++completed_count; },
+                 {.is_background = true});
+  }
   world.run_for(2s);
   EXPECT_NEAR(completed_count, 210, 2);
 }

@@ -36,7 +36,8 @@ void query_context(const Export& target, const Request& request, uint32_t contex
             return ExtentMap{allocation.end_offset, std::move(allocation.data_bytes), kExtentData,
                              kExtentZeroHole};
           }));
-        });
+        },
+        {.is_background = target.is_background});
     return;
   }
   target.volume->query_changes(
@@ -51,7 +52,7 @@ void query_context(const Export& target, const Request& request, uint32_t contex
 
 }  // namespace
 
-std::vector<std::string> match_contexts(const Volume& volume,
+std::vector<std::string> match_contexts(const ChangeSource& volume,
                                         const std::vector<std::string_view>& queries,
                                         bool is_selection) {
   std::vector<std::string> contexts{std::string(kAllocationContext)};
@@ -86,7 +87,7 @@ void select_contexts(Export& target, std::vector<std::string> contexts) {
   target.contexts = std::move(contexts);
   for (const std::string& context : target.contexts) {
     if (context != kAllocationContext) {
-      target.volume->set_background();
+      target.is_background = true;
       target.volume->hold_base(get_base_name(context));
     }
   }

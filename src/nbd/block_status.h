@@ -14,7 +14,7 @@ inline constexpr size_t kMaxSelectedContextCount = 4;
 
 // The contexts of `volume` that the queries name. For a list, a query that ends in a colon also
 // matches as a prefix, and no query matches all.
-std::vector<std::string> match_contexts(const Volume& volume,
+std::vector<std::string> match_contexts(const ChangeSource& volume,
                                         const std::vector<std::string_view>& queries,
                                         bool is_selection);
 

@@ -43,7 +43,6 @@ TEST_F(BlockStatusTest, RepliesWithOneChunkForEachContext) {
                                 ScriptedClient::encode_string(kBitmap),
                                 ScriptedClient::encode_string(kAllocationContext)));
   ASSERT_TRUE(client.open_export("disk"));
-  EXPECT_TRUE(directory.get_state().is_background);
 
   client.send_request({.command = Command::kBlockStatus, .cookie = 7, .size = 8192});
   const auto make_chunk = [](uint16_t flags, uint32_t id, uint32_t first, uint32_t second) {
@@ -55,6 +54,7 @@ TEST_F(BlockStatusTest, RepliesWithOneChunkForEachContext) {
   EXPECT_EQ(
       client.receive_bytes(expected.get_size()),
       std::string(reinterpret_cast<const char*>(expected.get_bytes().data()), expected.get_size()));
+  EXPECT_TRUE(directory.get_state().is_background);
 }
 
 }  // namespace

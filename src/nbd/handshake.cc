@@ -228,6 +228,7 @@ Result<> Handshake::select_export(std::string_view name, std::unique_ptr<Volume>
   // The server orders the connections of one volume, whether or not they use its token.
   Export selected{std::string(get_plain_name(name)), std::move(volume),
                   export_.has_structured_replies};
+  selected.geometry = {selected.volume->get_size(), selected.volume->is_read_only()};
   if (context_export_name_ == name) {
     select_contexts(selected, selected_contexts_);
   }

@@ -59,14 +59,15 @@ TEST_F(NbdInteroperabilityTest, QemuWritesZeroesAndMaps) {
 }
 
 TEST_F(NbdInteroperabilityTest, ImagesSurviveCopiesUnderTightLimits) {
-  expect_script_success(R"(
+  expect_script_success(
+      R"(
     head -c 20M /dev/urandom >source; truncate -s 64M source
     qemu-img convert -n -W -f raw -O raw source "$DISK"
     nbdcopy --connections=4 "$SNAPSHOT" copy; cmp source copy
     head -c 9M /dev/urandom >source; truncate -s 64M source
     nbdcopy --connections=4 source "$DISK"
     qemu-img compare -q -f raw -F raw source "$DISK")",
-                        {.max_connection_request_count = 4, .max_server_bytes = 1 << 20});
+      {.memory = {.max_connection_request_count = 4, .max_server_bytes = 1 << 20}});
 }
 
 TEST_F(NbdInteroperabilityTest, FioVerifiesRandomWrites) {
@@ -101,7 +102,7 @@ successor = nbd.NBD()
 successor.connect_uri(os.environ["DISK"])
 successor.pwrite(b"n" * 512, 0)
 time.sleep(1)')",
-                        {.max_connection_request_count = 1});
+                        {.memory = {.max_connection_request_count = 1}});
   EXPECT_EQ(directory.get_state().bytes[0], std::byte{'n'});
 }
 

@@ -20,9 +20,9 @@ class MemoryDirectory final : public VolumeDirectory {
   struct State {
     std::vector<std::byte> bytes;
     IntervalSet data_bytes;
-    IntervalSet changed_bytes;  // Since the base "snapshot".
-    bool is_background = false;
-    Duration latency{0};  // A request takes effect when it completes.
+    IntervalSet changed_bytes;   // Since the base "snapshot".
+    bool is_background = false;  // Of the last allocation query.
+    Duration latency{0};         // A request takes effect when it completes.
     std::optional<Error> injected_error;
     size_t handle_count = 0;
     size_t request_count = 0;
@@ -39,6 +39,9 @@ class MemoryDirectory final : public VolumeDirectory {
     }
     return std::make_unique<Handle>(loop_, state_, /*is_read_only=*/name != "disk");
   }
+  std::shared_ptr<void> subscribe_to_attachments(AttachmentHandler /*on_change*/) override {
+    return nullptr;
+  }
 
  private:
   class Handle final : public Volume {
@@ -52,8 +55,15 @@ class MemoryDirectory final : public VolumeDirectory {
     uint64_t get_size() const override { return state_.bytes.size(); }
     bool is_read_only() const override { return is_read_only_; }
 
-    void read(uint64_t offset, uint32_t size,
-              Callback<Result<std::vector<Buffer>>> on_done) override {
+    void subscribe_to_resize(Callback<> /*on_resize*/) override {}
+    ExportToken get_token() const override { return 1; }
+    bool has_ended() const override { return false; }
+    void subscribe_to_end(Callback<> /*on_end*/) override {}
+    Result<> admit_client() override { return {}; }
+    void record_clean_end() override {}
+
+    void submit_read(uint64_t offset, uint32_t size, ReadCallback on_done,
+                     const IoOptions& /*options*/) override {
       start_request(offset, size, std::move(on_done), [](std::span<std::byte> bytes) {
         const Buffer data = Buffer::copy_from(bytes);
         const size_t half = data.size() / 2;
@@ -61,7 +71,8 @@ class MemoryDirectory final : public VolumeDirectory {
             std::vector{data.get_slice(0, half), data.get_slice(half, half)});
       });
     }
-    void write(uint64_t offset, Buffer data, Callback<Result<>> on_done) override {
+    void submit_write(uint64_t offset, Buffer data, WriteCallback on_done,
+                      const IoOptions& /*options*/) override {
       STEADYDISK_CHECK(!is_read_only_);
       start_request(offset, data.size(), std::move(on_done),
                     [this, offset, data](std::span<std::byte> bytes) {
@@ -70,7 +81,8 @@ class MemoryDirectory final : public VolumeDirectory {
                       return Result<>();
                     });
     }
-    void write_zeroes(uint64_t offset, uint64_t size, Callback<Result<>> on_done) override {
+    void submit_write_zeroes(uint64_t offset, uint64_t size, WriteCallback on_done,
+                             const IoOptions& /*options*/) override {
       STEADYDISK_CHECK(!is_read_only_);
       start_request(offset, size, std::move(on_done), [this, offset](std::span<std::byte> bytes) {
         std::ranges::fill(bytes, std::byte{0});
@@ -78,13 +90,13 @@ class MemoryDirectory final : public VolumeDirectory {
         return Result<>();
       });
     }
-    void query_allocation(uint64_t offset, uint64_t size,
-                          Callback<Result<Allocation>> on_done) override {
+    void submit_allocation_query(uint64_t offset, uint64_t size, AllocationCallback on_done,
+                                 const IoOptions& options) override {
+      state_.is_background = options.is_background;
       start_request(offset, size, std::move(on_done), [this, offset](std::span<std::byte> bytes) {
         return Result<Allocation>(Allocation{offset + bytes.size(), state_.data_bytes});
       });
     }
-    void set_background() override { state_.is_background = true; }
     std::vector<std::string> list_base_names() const override {
       return is_read_only_ ? std::vector<std::string>() : std::vector<std::string>{"snapshot"};
     }

@@ -10,8 +10,7 @@ namespace {
 struct CommandTraits {
   std::string_view name;
   uint16_t allowed_flags = 0;  // Besides FUA, which every command accepts.
-  bool is_mutation = false;
-  bool has_data = false;
+  IoKind kind = IoKind::kQuery;
   Status out_of_range_status = Status::kInvalid;
 };
 
@@ -21,20 +20,18 @@ std::optional<CommandTraits> find_command_traits(Command command, bool has_struc
       return CommandTraits{
           .name = "read",
           .allowed_flags = has_structured_replies ? kCommandDontFragment : uint16_t{0},
-          .has_data = true};
+          .kind = IoKind::kRead};
     case Command::kWrite:
-      return CommandTraits{.name = "write",
-                           .is_mutation = true,
-                           .has_data = true,
-                           .out_of_range_status = Status::kNoSpace};
+      return CommandTraits{
+          .name = "write", .kind = IoKind::kWrite, .out_of_range_status = Status::kNoSpace};
     case Command::kFlush:
       return CommandTraits{.name = "flush"};
     case Command::kTrim:
-      return CommandTraits{.name = "trim", .is_mutation = true};
+      return CommandTraits{.name = "trim", .kind = IoKind::kWriteZeroes};
     case Command::kWriteZeroes:
       return CommandTraits{.name = "write_zeroes",
                            .allowed_flags = kCommandNoHole | kCommandFastZero,
-                           .is_mutation = true,
+                           .kind = IoKind::kWriteZeroes,
                            .out_of_range_status = Status::kNoSpace};
     case Command::kBlockStatus:
       return CommandTraits{.name = "block_status", .allowed_flags = kCommandRequestOne};
@@ -78,28 +75,22 @@ std::optional<Failure> validate_request(const Request& request, const Export& ta
     }
     return std::nullopt;
   }
-  if (traits->is_mutation && target.volume->is_read_only()) {
-    return make_failure(Status::kNotPermitted, "the export is read-only");
-  }
   if (request.command == Command::kBlockStatus && target.contexts.empty()) {
     return make_failure(Status::kInvalid, "no metadata context was negotiated");
   }
-  if (traits->has_data && request.size > kMaxRequestBytes) {
-    return make_failure(Status::kInvalid, fmt::format("length exceeds {}", kMaxRequestBytes));
+  const std::optional<RequestViolation> violation =
+      find_request_violation(target.geometry, traits->kind, request.offset, request.size);
+  if (!violation) {
+    return std::nullopt;
   }
-  const uint64_t export_size = target.volume->get_size();
-  if (request.offset > export_size || request.size > export_size - request.offset) {
-    return make_failure(traits->out_of_range_status,
-                        fmt::format("the range exceeds export_size={}", export_size));
+  switch (violation->kind) {
+    case RequestViolation::Kind::kReadOnly:
+      return make_failure(Status::kNotPermitted, violation->cause);
+    case RequestViolation::Kind::kOutOfRange:
+      return make_failure(traits->out_of_range_status, violation->cause);
+    default:
+      return make_failure(Status::kInvalid, violation->cause);
   }
-  if (request.size == 0) {
-    return make_failure(Status::kInvalid, "length is zero");
-  }
-  if (request.offset % kSectorSize != 0 || request.size % kSectorSize != 0) {
-    return make_failure(Status::kInvalid,
-                        fmt::format("offset and length must be multiples of {}", kSectorSize));
-  }
-  return std::nullopt;
 }
 
 }  // namespace steadydisk::nbd

@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "nbd/protocol.h"
+#include "volume/request_validation.h"
 #include "volume/volume.h"
 
 namespace steadydisk::nbd {
@@ -20,6 +21,8 @@ struct Export {
   std::unique_ptr<Volume> volume;
   bool has_structured_replies = false;
   std::vector<std::string> contexts;  // The selected metadata contexts. Their ids count from 1.
+  DeviceGeometry geometry;            // As announced. NBD cannot announce a resize.
+  bool is_background = false;
 };
 
 struct Request {

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/rare_path.h"
-#include "nbd/memory_budget.h"
 #include "nbd/session.h"
+#include "volume/memory_budget.h"
 
 namespace steadydisk {
 namespace nbd {
@@ -22,7 +22,7 @@ class Server final : public NbdServer {
  public:
   Server(EventLoop& loop, VolumeDirectory& directory, const NbdLimits& limits)
       : limits_(limits),
-        budget_(loop, limits_, [this] { close_stalled_sessions(); }),
+        budget_(loop, limits_.memory, [this] { close_stalled_sessions(); }),
         context_{.loop = loop, .directory = directory, .budget = budget_, .limits = limits_} {}
 
   Result<> add_listener(Network& network, const std::string& address) override {
@@ -138,7 +138,7 @@ class Server final : public NbdServer {
       if (session.is_stalled()) {
         count_rare_path<"nbd.stalled_connection">();
         spdlog::warn("nbd: closing a stalled connection (export={}): max_server_bytes={} are used",
-                     session.get_export().name, limits_.max_server_bytes);
+                     session.get_export().name, limits_.memory.max_server_bytes);
         close_session(id);
       }
     }

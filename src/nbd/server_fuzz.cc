@@ -32,10 +32,10 @@ void run_clients(PacketReader input) {
   SimulatedWorld world(/*seed=*/mode);
   SimulatedProcess process(world, "host");
   MemoryDirectory directory(process, /*size=*/64 << 10);
-  const NbdLimits limits{.max_connection_request_count = 4,
-                         .max_connection_bytes = 16384,
-                         .max_server_bytes = 32768,
-                         .reserved_connection_bytes = 4096};
+  const NbdLimits limits{.memory = {.max_connection_request_count = 4,
+                                    .max_connection_bytes = 16384,
+                                    .max_server_bytes = 32768,
+                                    .reserved_connection_bytes = 4096}};
   const auto server = NbdServer::start_server(process, process, directory, "unix:nbd", limits);
   {
     ScriptedClient client(process, "unix:nbd");

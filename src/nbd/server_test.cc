@@ -225,7 +225,7 @@ TEST_F(NbdServerTest, CloseCancelsRequestsAtOnce) {
 }
 
 TEST_F(NbdServerTest, UnreadWriteOfClosedConnectionNeverFollowsItsResend) {
-  restart_server({.max_connection_request_count = 1});
+  restart_server({.memory = {.max_connection_request_count = 1}});
   disk.latency = 1s;
   auto client = open_client();
   for (const uint64_t offset : {1024, 512, 0}) {
@@ -242,7 +242,7 @@ TEST_F(NbdServerTest, UnreadWriteOfClosedConnectionNeverFollowsItsResend) {
 }
 
 TEST_F(NbdServerTest, UnreadWriteOfOpenConnectionNeverFollowsItsResend) {
-  restart_server({.max_connection_request_count = 1});
+  restart_server({.memory = {.max_connection_request_count = 1}});
   disk.latency = 20s;  // Above stall_timeout.
   auto old_client = open_client();
   for (const uint64_t offset : {1024, 512, 0, 1536}) {
@@ -275,7 +275,7 @@ TEST_F(NbdServerTest, IncompleteWriteOfOpenConnectionNeverFollowsItsResend) {
 TEST_F(NbdServerTest, FirstWriteWaitsForABoundedNumberOfReads) {
   disk.latency = 1ms;
   for (const bool has_written : {false, true}) {
-    restart_server({.max_connection_request_count = 1});
+    restart_server({.memory = {.max_connection_request_count = 1}});
     auto reader = open_client();
     if (has_written) {
       reader->execute_request(make_request(Command::kWrite, 0, 512));
@@ -292,7 +292,7 @@ TEST_F(NbdServerTest, FirstWriteWaitsForABoundedNumberOfReads) {
 }
 
 TEST_F(NbdServerTest, ReaderThatPausesOnlyBrieflyDelaysNoFirstWrite) {
-  restart_server({.max_connection_request_count = 1});
+  restart_server({.memory = {.max_connection_request_count = 1}});
   auto reader = open_client();
   std::function<void()> send_reads = [&] {
     for (int index = 0; index < 2; ++index) {
@@ -309,7 +309,8 @@ TEST_F(NbdServerTest, ReaderThatPausesOnlyBrieflyDelaysNoFirstWrite) {
 }
 
 TEST_F(NbdServerTest, WaitingFirstWriteIsNoStalledClient) {
-  restart_server({.max_connection_request_count = 1, .max_server_bytes = 2 * kMebibyte});
+  restart_server(
+      {.memory = {.max_connection_request_count = 1, .max_server_bytes = 2 * kMebibyte}});
   disk.latency = 20s;
   auto old_client = open_client();
   for (const uint64_t offset : {0, 512}) {
@@ -324,7 +325,7 @@ TEST_F(NbdServerTest, WaitingFirstWriteIsNoStalledClient) {
 }
 
 TEST_F(NbdServerTest, LongStalledClientLosesExhaustedServerMemoryPromptly) {
-  restart_server({.max_server_bytes = 2 * kMebibyte});
+  restart_server({.memory = {.max_server_bytes = 2 * kMebibyte}});
   auto stalled_client = open_stalled_client(1);
   world.run_for(20s);
   auto client = open_client();
@@ -334,7 +335,7 @@ TEST_F(NbdServerTest, LongStalledClientLosesExhaustedServerMemoryPromptly) {
 }
 
 TEST_F(NbdServerTest, StalledClientIsBoundedAndResumes) {
-  restart_server({.max_connection_bytes = 2 * kMebibyte});
+  restart_server({.memory = {.max_connection_bytes = 2 * kMebibyte}});
   auto stalled_client = open_stalled_client(20);
   world.run_for(60s);
   EXPECT_EQ(disk.request_count, 2);
@@ -347,7 +348,7 @@ TEST_F(NbdServerTest, StalledClientIsBoundedAndResumes) {
 }
 
 TEST_F(NbdServerTest, StalledClientsLoseExhaustedServerMemory) {
-  restart_server({.max_server_bytes = 2 * kMebibyte, .stall_timeout = 10s});
+  restart_server({.memory = {.max_server_bytes = 2 * kMebibyte, .stall_timeout = 10s}});
   auto stalled_reader = open_stalled_client(5);
   auto stalled_writer = open_client();
   stalled_writer->send_packet(
@@ -362,7 +363,7 @@ TEST_F(NbdServerTest, StalledClientsLoseExhaustedServerMemory) {
 }
 
 TEST_F(NbdServerTest, StalledClientsDelayNoOtherVolume) {
-  restart_server({.max_server_bytes = 2 * kMebibyte});
+  restart_server({.memory = {.max_server_bytes = 2 * kMebibyte}});
   std::vector<std::unique_ptr<ScriptedClient>> stalled_clients(8);
   std::ranges::generate(stalled_clients, [&] { return open_stalled_client(1); });
   ASSERT_EQ(disk.request_count, 2);
@@ -377,7 +378,7 @@ TEST_F(NbdServerTest, StalledClientsDelayNoOtherVolume) {
 
 TEST_F(NbdServerTest, StalledClientsOfManyVolumesDelayNoOtherVolume) {
   // Those of other volumes have taken the reserve.
-  restart_server({.max_server_bytes = 2 * kMebibyte, .volume_reserve_bytes = 0});
+  restart_server({.memory = {.max_server_bytes = 2 * kMebibyte, .volume_reserve_bytes = 0}});
   const std::array stalled_clients{open_stalled_client(1), open_stalled_client(1)};
   auto client = open_client("disk@snapshot");
   client->send_request(make_request(Command::kRead, 0, kMebibyte));
@@ -386,7 +387,7 @@ TEST_F(NbdServerTest, StalledClientsOfManyVolumesDelayNoOtherVolume) {
 }
 
 TEST_F(NbdServerTest, CompetingClientsAllFinishUnderTheServerLimit) {
-  restart_server({.max_server_bytes = 16384, .reserved_connection_bytes = 0});
+  restart_server({.memory = {.max_server_bytes = 16384, .reserved_connection_bytes = 0}});
   disk.latency = 1ms;
   std::vector<std::unique_ptr<ScriptedClient>> clients(8);
   std::ranges::generate(clients, [&] { return open_client(); });

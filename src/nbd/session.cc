@@ -72,14 +72,15 @@ Session::Session(const Context& context, std::unique_ptr<Connection> connection,
 // A TCP connection also ends without a disconnect command when the network fails, and its client
 // then reconnects.
 Session::~Session() {
-  if (export_.volume && (state_ == State::kDisconnecting || (!is_remote() && is_abandoned()))) {
-    export_.volume->record_client_end(state_ == State::kDisconnecting ? Volume::ClientEnd::kClean
-                                                                      : Volume::ClientEnd::kClosed);
+  if (export_.volume && state_ == State::kDisconnecting) {
+    export_.volume->record_clean_end();
+  } else if (export_.volume && !is_remote() && is_abandoned()) {
+    export_.volume->record_client_close();
   }
 }
 
 bool Session::is_stalled() const {
-  const Instant threshold = context_.loop.get_time() - context_.limits.stall_timeout;
+  const Instant threshold = context_.loop.get_time() - context_.limits.memory.stall_timeout;
   return account_.exceeds_reservation() &&
          ((state_ == State::kRequestPayload && !is_blocked_ && payload_start_time_ <= threshold) ||
           (unsent_count_ > 0 && first_unsent_time_ <= threshold));
@@ -169,7 +170,7 @@ bool Session::poll_input_submitted(UnreadInput& input) const {
 
 bool Session::is_waiting_for_client() const {
   return executing_count_ == 0 && (!is_blocked_ || state_ == State::kAdmission) &&
-         progress_time_ <= context_.loop.get_time() - context_.limits.stall_timeout;
+         progress_time_ <= context_.loop.get_time() - context_.limits.memory.stall_timeout;
 }
 
 void Session::handle_data(std::span<const std::byte> bytes) {
@@ -412,17 +413,17 @@ void Session::execute_request() {
   const auto on_queried = [this, request = request_](Result<Packet> reply) {
     reply ? complete_request(request, *reply) : fail_request(request, reply.error());
   };
-  Volume& volume = *export_.volume;
-  volume.set_next_arrival_time(request_input_time_);
+  BlockDevice& device = *export_.volume;
+  const IoOptions options{export_.is_background, request_input_time_};
   switch (request_.command) {
     case Command::kRead:
-      return volume.read(request_.offset, request_.size, on_read);
+      return device.read(request_.offset, request_.size, on_read, options);
     case Command::kWrite:
-      return volume.write(request_.offset, std::move(payload_), on_mutated);
+      return device.write(request_.offset, std::move(payload_), on_mutated, options);
     case Command::kBlockStatus:
       return query_block_status(export_, request_, on_queried);
     default:  // kTrim or kWriteZeroes.
-      return volume.write_zeroes(request_.offset, request_.size, on_mutated);
+      return device.write_zeroes(request_.offset, request_.size, on_mutated, options);
   }
 }
 

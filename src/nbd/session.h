@@ -15,9 +15,9 @@
 #include "io/event_loop.h"
 #include "io/network.h"
 #include "nbd/handshake.h"
-#include "nbd/memory_budget.h"
 #include "nbd/nbd_limits.h"
 #include "nbd/request.h"
+#include "volume/memory_budget.h"
 
 namespace steadydisk::nbd {
 

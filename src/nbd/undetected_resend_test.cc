@@ -56,7 +56,7 @@ class UndetectedResendTest : public testing::Test {
   MemoryDirectory::State& disk = directory.get_state();
   std::unique_ptr<NbdServer> server =
       NbdServer::start_server(gateway, gateway, directory, "unix:nbd",
-                              {.max_connection_request_count = 1})
+                              {.memory = {.max_connection_request_count = 1}})
           .value();
   std::unique_ptr<ScriptedClient> old_client = open_client();
 };

@@ -1,1 +1,1 @@
-add_component(volume DEPENDS steadydisk_base)
+add_component(volume DEPENDS steadydisk_io)

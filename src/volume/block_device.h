@@ -44,7 +44,8 @@ class BlockDevice {
   // It never decreases.
   virtual uint64_t get_size() const = 0;
   virtual bool is_read_only() const = 0;
-  // `on_resize` runs after each increase of get_size(). It replaces the previous subscription.
+  // `on_resize` runs after each increase of get_size(), and must not destroy the handle. It
+  // replaces the previous subscription.
   virtual void subscribe_to_resize(Callback<> on_resize) = 0;
 
   // The result is the concatenation of the buffers.

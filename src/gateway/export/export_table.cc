@@ -161,6 +161,7 @@ void ExportTable::start_session(Entry& entry) {
     join_snapshot_clock(entry);
   }
   entry.session->raise_snapshot_clock(assignment.snapshot_epoch());
+  on_attachment(assignment.volume_id(), NamedExport{assignment.name(), compute_token(entry)});
 }
 
 // Ends the sessions that the assignment no longer covers, and updates the others.
@@ -202,6 +203,7 @@ void ExportTable::update_sessions(uint64_t volume_id, Entry& entry) {
 void ExportTable::drop_session(uint64_t volume_id, Entry& entry) {
   const std::shared_ptr<VolumeSession> session = std::exchange(entry.session, nullptr);
   session->end_session({ErrorCode::kFenced, "the volume was detached from this gateway"});
+  on_attachment(volume_id, std::nullopt);
   clients_.end_session_clients(volume_id, session->get_attachment().get_assigned_grant().number);
   if (entry.get_header().grant() != 0) {
     displaced_grants_[volume_id] = entry.get_header().grant();
@@ -219,6 +221,7 @@ bool ExportTable::adopt_found_handover(uint64_t volume_id, Entry& entry) {
     if (has_export_tokens(context_)) {
       return true;
     }
+    on_attachment(volume_id, NamedExport{entry.get_header().name(), compute_token(entry)});
   }
   return state == State::kFenced && clients_.has_client_before(volume_id, found_grant);
 }
@@ -401,7 +404,7 @@ std::optional<bool> ExportTable::try_release(uint64_t volume_id, uint64_t grant)
 bool ExportTable::has_dependent_client(const Entry& entry) const {
   const proto::VolumeAssignment& header = entry.get_header();
   const GatewayContext::OpenSnapshots uses = list_open_snapshots();
-  bool has_volume_client = entry.session.use_count() > 1;
+  bool has_volume_client = entry.session->has_lease();
   clients_.visit_disconnected_clients([&](const proto::ExportClient& client) {
     has_volume_client |= client.volume_id() == header.volume_id() && client.snapshot_epoch() == 0;
   });
@@ -450,8 +453,8 @@ Result<std::unique_ptr<Volume>> ExportTable::open_session(std::shared_ptr<Volume
                       "attachment or snapshot has ended",
                       name);
   }
-  return VolumeSession::open_handle(std::move(session),
-                                    {clients_, plain_names_, token, is_plain_name(name)});
+  return open_export_handle(std::move(session),
+                            {clients_, plain_names_, token, is_plain_name(name)});
 }
 
 Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -7,7 +8,7 @@
 #include <vector>
 
 #include "discovery/group_search.h"
-#include "gateway/export/volume_session.h"
+#include "gateway/export/export_handle.h"
 
 namespace steadydisk {
 
@@ -23,6 +24,10 @@ class ExportTable {
   explicit ExportTable(
       GatewayContext& context, Callback<> on_client_change = [] {})
       : context_(context), clients_(std::move(on_client_change)) {}
+
+  // As AttachmentPublisher::set_attachment().
+  std::function<void(uint64_t volume_id, const std::optional<NamedExport>&)> on_attachment =
+      [](uint64_t, const std::optional<NamedExport>&) {};
 
   ClientLedger& get_clients() { return clients_; }
   const proto::ExportMarks& get_marks() const { return plain_names_.get_marks(); }

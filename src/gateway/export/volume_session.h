@@ -1,13 +1,12 @@
 #pragma once
 
+#include <list>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "gateway/export/attachment.h"
-#include "gateway/export/client_ledger.h"
 #include "gateway/export/fence_round.h"
-#include "gateway/export/plain_name_table.h"
 #include "gateway/export/request_queue.h"
 
 namespace steadydisk {
@@ -31,15 +30,16 @@ class VolumeSession final : public GroupClient::Owner {
   VolumeSession(GatewayContext& context, std::shared_ptr<const Assignment> assignment,
                 const proto::SnapshotExport* snapshot, Callback<> on_change);
 
-  struct HandleOptions {
-    // These two must outlive the handle.
-    ClientLedger& clients;
-    PlainNameTable& plain_names;
-    ExportToken token = 0;  // Of the export.
-    bool has_plain_name = false;
+  // A handle of the session. Its methods must only schedule work.
+  class Lease {
+   public:
+    virtual void handle_resize() = 0;
+    virtual void handle_end() = 0;
+
+   protected:
+    ~Lease() = default;
   };
-  static std::unique_ptr<Volume> open_handle(std::shared_ptr<VolumeSession> session,
-                                             const HandleOptions& options);
+  bool has_lease() const { return !leases_.empty(); }
 
   GroupSet& get_groups() { return groups_; }
   // Call when the header of the assignment has changed.
@@ -73,7 +73,7 @@ class VolumeSession final : public GroupClient::Owner {
   std::optional<ExportFault> detect_fault(proto::GatewayHeartbeat& report);
 
  private:
-  class Handle;
+  friend class ExportHandle;
 
   bool is_snapshot() const { return snapshot_epoch_ != 0; }
   GroupId get_group_id(size_t index) const;
@@ -94,6 +94,7 @@ class VolumeSession final : public GroupClient::Owner {
   // sequence numbers, so the groups must refuse its fence.
   uint64_t session_id_ = context_.pool.get_runtime().get_random("volume_session").draw_bits() | 1;
   Callback<> on_change_;
+  std::list<Lease*> leases_;
   std::optional<Attachment> attachment_;  // Empty for a snapshot.
   uint64_t handover_grant_ = 0;
   bool is_promotion_queried_ = false;

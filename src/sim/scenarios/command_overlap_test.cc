@@ -230,7 +230,7 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
     }
     if (random_.draw_chance(0.2)) {
       guest.has_ended = true;
-      (*handle)->record_client_end(Volume::ClientEnd::kClean);
+      (*handle)->record_clean_end();
     }
     Write& write = writes_.emplace_back(Write{
         &guest, guest.volume_name, guest.gateway->get_name(), (writes_.size() + 1) * kBlockSize,

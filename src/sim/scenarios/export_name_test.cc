@@ -48,7 +48,7 @@ class ExportNameTest : public RestoreFixture {
                    const std::string& base_name = "") {
     const auto handle = connect_client(name, gateway_index, base_name);
     if (handle) {
-      (*handle)->record_client_end(Volume::ClientEnd::kClean);
+      (*handle)->record_clean_end();
     }
     return handle.has_value();
   }
@@ -173,7 +173,7 @@ TEST_F(ExportNameTest, PlainNameIsRefusedUntilItsLastConnectionHasEnded) {
   attach_again();
   restart_manager();
   EXPECT_FALSE(can_connect("v"));
-  volume->record_client_end(Volume::ClientEnd::kClean);
+  volume->record_clean_end();
   volume.reset();
   world.run_for(100ms);
   EXPECT_TRUE(can_connect("v"));

@@ -39,7 +39,7 @@ class FormerClientTest : public ClusterFixture {
   bool can_connect(uint32_t process_id, const std::string& name = "v") {
     const std::unique_ptr<Volume> handle = connect_client(process_id, name);
     if (handle) {
-      handle->record_client_end(Volume::ClientEnd::kClean);
+      handle->record_clean_end();
     }
     return handle != nullptr;
   }
@@ -93,7 +93,7 @@ TEST_F(FormerClientTest, ClientContinuesThroughRestartsAndRenewals) {
     volume = connect_client(process_id);
     ASSERT_TRUE(volume && write_chunk(0, 2));
     migrate_volume("gateway1");
-    volume->record_client_end(Volume::ClientEnd::kClean);
+    volume->record_clean_end();
     volume.reset();
     world.run_for(10ms);
     migrate_volume("gateway0");
@@ -232,7 +232,7 @@ TEST_F(FormerClientTest, ReaderDoesNotHideTheLossOfAnUnidentifiedClient) {
   volume = connect_client(kUnidentified);
   std::unique_ptr<Volume> reader = connect_client(kUnidentified);
   volume.reset();
-  reader->record_client_end(Volume::ClientEnd::kClean);
+  reader->record_clean_end();
   reader.reset();
   ASSERT_TRUE(execute_request(kDetachRequest));
   EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
@@ -394,7 +394,7 @@ TEST_F(FormerClientTest, WriterOfAnotherHostIsNotTakenForAReconnection) {
   volume = open_export("v");
   ASSERT_TRUE(volume->register_client({.host = "192.0.2.2"}));
   ASSERT_TRUE(write_chunk(0, 2));
-  volume->record_client_end(Volume::ClientEnd::kClean);
+  volume->record_clean_end();
   volume.reset();
   ASSERT_TRUE(execute_request(kDetachRequest));
   EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
@@ -405,7 +405,7 @@ TEST_F(FormerClientTest, ClientIsRefusedAfterAnotherWriterOfItsProcess) {
   start_gateway();
   volume = connect_client(kOldProcessId);
   ASSERT_TRUE(volume && write_chunk(0, 2));
-  volume->record_client_end(Volume::ClientEnd::kClean);
+  volume->record_clean_end();
   volume.reset();
   ASSERT_TRUE(execute_request(kDetachRequest));
   ASSERT_TRUE(execute_request(kAttachRequest));
@@ -476,7 +476,7 @@ TEST_F(FormerClientTest, TcpClientThatReconnectsReadsAndEndsIsNoUser) {
     if (does_read) {
       volume->read(0, kSectorSize, [](const auto& /*result*/) {});
     }
-    volume->record_client_end(Volume::ClientEnd::kClean);
+    volume->record_clean_end();
     volume.reset();
     EXPECT_EQ(execute_request(kDetachRequest).has_value(), does_read);
   }
@@ -566,7 +566,7 @@ TEST_F(FormerClientTest, ProcessOutsideTheNamespaceIsKnownByItsInode) {
   volume = open_export("v");
   ASSERT_TRUE(volume->register_client({.process_inode = 2}));
   ASSERT_TRUE(write_chunk(0, 2));
-  volume->record_client_end(Volume::ClientEnd::kClean);
+  volume->record_clean_end();
   volume.reset();
   ASSERT_EQ(get_failure(kDetachRequest), "");
   ASSERT_EQ(get_failure(kAttachRequest), "");

@@ -91,13 +91,15 @@ void RecordedHandle::write(Interval sectors, bool is_zeroes, Completion on_done)
 
 void RecordedHandle::read(Interval sectors, Completion on_done) {
   sectors = map_sectors(sectors);
-  volume_->read(get_offset(sectors.begin), get_byte_count(sectors),
-                [this, sectors, read = begin_read(),
-                 on_done = std::move(on_done)](Result<std::vector<Buffer>> result) mutable {
-                  on_done(finish_read(
-                      sectors, read, result.map([](const auto&) {}),
-                      [&](Interval labels) { return decode_sectors(*result, labels.begin); }));
-                });
+  volume_->read(
+      get_offset(sectors.begin), get_byte_count(sectors),
+      [this, sectors, read = begin_read(),
+       on_done = std::move(on_done)](Result<std::vector<Buffer>> result) mutable {
+        on_done(finish_read(sectors, read, result.map([](const auto&) {}), [&](Interval labels) {
+          return decode_sectors(*result, labels.begin);
+        }));
+      },
+      options_);
 }
 
 void RecordedHandle::query_allocation(Interval sectors, Completion on_done) {
@@ -118,7 +120,8 @@ void RecordedHandle::query_allocation(Interval sectors, Completion on_done) {
        on_done = std::move(on_done)](Result<Volume::Allocation> result) mutable {
         on_done(finish_read(sectors, read, result.map([](const auto&) {}),
                             [&](Interval) { return list_holes(*result); }));
-      });
+      },
+      options_);
 }
 
 std::vector<std::string> RecordedHandle::list_base_names() const {

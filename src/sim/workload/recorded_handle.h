@@ -41,7 +41,7 @@ class RecordedHandle {
   // volume.
   std::vector<std::string> list_base_names() const;
   void query_changes(const std::string& base_name, Interval sectors, Completion on_done);
-  void set_background() { volume_->set_background(); }
+  void set_background() { options_.is_background = true; }
 
  private:
   // The values of a read's sectors, if their labels belong to the lineage with these addresses.
@@ -61,6 +61,7 @@ class RecordedHandle {
 
   Recorder& recorder_;
   std::unique_ptr<Volume> volume_;
+  IoOptions options_;
   VolumeModel& model_;
   size_t gateway_index_;
   std::optional<size_t> snapshot_index_;

@@ -7,11 +7,23 @@
 
 #include "base/callback.h"
 #include "io/event_loop.h"
-#include "nbd/nbd_limits.h"
 
-namespace steadydisk::nbd {
+namespace steadydisk {
 
-// Divides the server's request memory among its connections. A connection that already has a
+struct MemoryLimits {
+  size_t max_connection_request_count = 256;
+  size_t max_connection_bytes = size_t{64} << 20;
+  size_t max_server_bytes = size_t{1} << 30;
+  // In addition, for one connection of each volume, so that other volumes' clients cannot stop it.
+  size_t volume_reserve_bytes = size_t{256} << 20;
+  // A connection may hold this much even when max_server_bytes is exhausted.
+  size_t reserved_connection_bytes = size_t{128} << 10;
+  // While requests wait for max_server_bytes, a connection above its reservation is closed if its
+  // client takes this long to send a payload or to accept the queued replies.
+  Duration stall_timeout = 10s;
+};
+
+// Divides a server's request memory among its connections. A connection that already has a
 // request may use only the first half of max_server_bytes, so that a few deep queues cannot take
 // all of it. A connection with none waits in FIFO order. If no connection of its volume is above
 // its reservation, it may also use volume_reserve_bytes, in FIFO order among such connections.
@@ -55,7 +67,7 @@ class MemoryBudget {
   };
 
   // `on_exhausted` is called ten times in each stall_timeout while an account waits.
-  MemoryBudget(EventLoop& loop, const NbdLimits& limits, Callback<> on_exhausted);
+  MemoryBudget(EventLoop& loop, const MemoryLimits& limits, Callback<> on_exhausted);
 
  private:
   bool has_capacity(const Account& account, size_t bytes) const;
@@ -65,7 +77,7 @@ class MemoryBudget {
   void schedule_wakeup();
   void start_exhaustion_timer();
 
-  const NbdLimits& limits_;
+  const MemoryLimits& limits_;
   Callback<> on_exhausted_;
   size_t used_bytes_ = 0;
   uint64_t next_ticket_ = 1;
@@ -75,4 +87,4 @@ class MemoryBudget {
   Timer exhaustion_timer_;
 };
 
-}  // namespace steadydisk::nbd
+}  // namespace steadydisk

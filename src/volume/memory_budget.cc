@@ -1,11 +1,11 @@
-#include "nbd/memory_budget.h"
+#include "volume/memory_budget.h"
 
 #include <algorithm>
 #include <utility>
 
 #include "base/rare_path.h"
 
-namespace steadydisk::nbd {
+namespace steadydisk {
 
 MemoryBudget::Account::~Account() {
   budget_.remove_waiter(*this);
@@ -52,7 +52,7 @@ void MemoryBudget::Account::release_requests(size_t request_count, size_t bytes)
   budget_.schedule_wakeup();
 }
 
-MemoryBudget::MemoryBudget(EventLoop& loop, const NbdLimits& limits, Callback<> on_exhausted)
+MemoryBudget::MemoryBudget(EventLoop& loop, const MemoryLimits& limits, Callback<> on_exhausted)
     : limits_(limits),
       on_exhausted_(std::move(on_exhausted)),
       wakeup_timer_(loop),
@@ -127,4 +127,4 @@ void MemoryBudget::start_exhaustion_timer() {
   });
 }
 
-}  // namespace steadydisk::nbd
+}  // namespace steadydisk

@@ -1,0 +1,336 @@
+#include "gateway/export/export_handle.h"
+
+#include <algorithm>
+#include <list>
+#include <map>
+#include <utility>
+
+#include "gateway/export/name_checker.h"
+#include "group/layout.h"
+#include "volume/request_validation.h"
+
+namespace steadydisk {
+namespace {
+
+// Bounds the pieces, and so the duration, of one allocation query.
+constexpr uint64_t kMaxAllocationQueryBytes = 32 * kExtentSize;
+
+IoKind get_io_kind(const VolumeRequest& request) {
+  if (request.is_write()) {
+    return request.data.empty() ? IoKind::kWriteZeroes : IoKind::kWrite;
+  }
+  return request.is_read() ? IoKind::kRead : IoKind::kQuery;
+}
+
+}  // namespace
+
+class ExportHandle final : public Volume, private VolumeSession::Lease {
+ public:
+  ExportHandle(std::shared_ptr<VolumeSession> session, const ExportHandleOptions& options)
+      : session_(std::move(session)),
+        clients_(options.clients),
+        plain_names_(options.plain_names),
+        token_(options.token),
+        has_plain_name_(options.has_plain_name),
+        lease_(session_->leases_.insert(session_->leases_.end(), this)) {
+    if (session_->is_snapshot()) {
+      hold_snapshot("", session_->snapshot_epoch_);
+    }
+  }
+  ~ExportHandle() override {
+    session_->leases_.erase(lease_);
+    session_->requests_.cancel_requests(lifetime_);
+    for (const auto& [name, snapshot] : held_snapshots_) {
+      session_->context_.open_snapshots.erase(snapshot);
+      session_->context_.on_change();
+    }
+    for (const ClientLedger::RecordPointer& record : client_records_) {
+      clients_.remove_connection(record, has_client_ended_ || is_client_unanswered_);
+    }
+    for (const PlainNameTable::UsagePointer& usage : plain_name_usages_) {
+      PlainNameTable::remove_connection(*usage, has_ended_cleanly_ || is_client_unanswered_);
+      session_->context_.on_change();
+    }
+  }
+
+  ExportToken get_token() const override { return token_; }
+  bool has_ended() const override { return session_->has_ended(); }
+  void subscribe_to_end(Callback<> on_end) override {
+    on_end_ = std::move(on_end);
+    if (has_ended()) {
+      handle_end();
+    }
+  }
+  Result<> admit_client() override {
+    const std::vector<ExportUse> uses = list_uses({});
+    for (const ExportUse& use : uses) {
+      if (use.has_plain_name && has_export_tokens(session_->context_)) {
+        if (Result<> allowed = plain_names_.check_plain_name({use.client.export_name(), use.token});
+            !allowed) {
+          return allowed;
+        }
+      }
+    }
+    add_plain_name_usages(uses);
+    return {};
+  }
+  void record_clean_end() override { has_client_ended_ = has_ended_cleanly_ = true; }
+
+  Result<> register_client(const ClientAddress& address) override {
+    const std::vector<ExportUse> uses = list_uses(address);
+    for (const ExportUse& use : uses) {
+      if (Result<> allowed = check_use(use); !allowed) {
+        return allowed;
+      }
+    }
+    for (const ExportUse& use : uses) {
+      client_records_.push_back(clients_.add_connection(use.client));
+    }
+    add_plain_name_usages(uses);
+    return {};
+  }
+  bool poll_client_saved(Callback<> on_progress) override {
+    is_client_unanswered_ =
+        !clients_.poll_saved(client_records_, lifetime_.bind(std::move(on_progress)));
+    return !is_client_unanswered_;
+  }
+  void record_client_close() override { has_client_ended_ = true; }
+
+  uint64_t get_size() const override { return session_->size_; }
+  bool is_read_only() const override { return session_->is_snapshot(); }
+  void subscribe_to_resize(Callback<> on_resize) override { on_resize_ = std::move(on_resize); }
+
+  std::vector<std::string> list_base_names() const override {
+    std::vector<std::string> names;
+    for (const proto::SnapshotExport& snapshot : session_->assignment_->header.snapshots()) {
+      if (is_base(snapshot)) {
+        names.push_back(snapshot.name());
+      }
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+  void hold_base(const std::string& base_name) override {
+    const proto::SnapshotExport* base = find_base(base_name);
+    hold_snapshot(base_name, base != nullptr ? base->epoch() : 0);
+  }
+  void query_changes(const std::string& base_name, uint64_t offset, uint64_t size,
+                     VolumeRequest::QueryCallback on_done) override {
+    VolumeRequest request{.on_done = std::move(on_done), .kind = Kind::kChanges};
+    if (const proto::SnapshotExport* base = find_base(base_name)) {
+      request.base_epoch = base->epoch();
+      request.base_group_count = get_group_count(base->size_bytes());
+    } else if (!base_name.empty()) {
+      request.error =
+          make_error(ErrorCode::kNotFound,
+                     "base={} was deleted, or is not an exported, older snapshot", base_name)
+              .value();
+    }
+    submit_request(offset, size, std::move(request), {.is_background = true});
+  }
+  void query_exclusive_versions(uint64_t offset, uint64_t size,
+                                VolumeRequest::QueryCallback on_done) override {
+    VolumeRequest request{.on_done = std::move(on_done), .kind = Kind::kExclusiveVersions};
+    if (!session_->is_snapshot()) {
+      request.error =
+          make_error(ErrorCode::kInvalidArgument, "export={} is not a snapshot", session_->name_)
+              .value();
+    }
+    submit_request(offset, size, std::move(request), {.is_background = true});
+  }
+
+ private:
+  using Kind = ReadRequest::Kind;
+
+  // Of the export, or of the base of a dirty bitmap.
+  struct ExportUse {
+    proto::ExportClient client;
+    ExportToken token = 0;
+    bool has_plain_name = false;
+  };
+
+  // The export's use is the first.
+  std::vector<ExportUse> list_uses(const ClientAddress& address) const {
+    const proto::VolumeAssignment& header = session_->assignment_->header;
+    proto::ExportClient client;
+    client.set_export_name(session_->name_);
+    client.set_volume_id(header.volume_id());
+    client.set_snapshot_epoch(session_->snapshot_epoch_);
+    client.set_process_id(address.process_id);
+    client.set_process_inode(address.process_inode);
+    client.set_host(address.host);
+    client.set_max_start_time(
+        address.process_id == 0 ? 0 : clients_.get_start_time(address.process_id).value_or(0));
+    client.set_is_advisory(has_export_tokens(session_->context_));
+    std::vector<ExportUse> uses = {{client, token_, has_plain_name_}};
+    if (!session_->is_snapshot()) {
+      uses.front().client.set_grant(session_->attachment_->get_grant().number);
+    }
+    for (const auto& [base_name, snapshot] : held_snapshots_) {
+      // A base that was deleted during the handshake has no epoch.
+      if (const SnapshotEpoch epoch = snapshot->second; epoch != 0 && !base_name.empty()) {
+        client.set_export_name(fmt::format("{}@{}", header.name(), get_plain_name(base_name)));
+        client.set_snapshot_epoch(epoch);
+        uses.push_back({client,
+                        compute_snapshot_token(
+                            {session_->context_.pool.get_cluster_id(), header.volume_id()}, epoch),
+                        is_plain_name(base_name)});
+      }
+    }
+    return uses;
+  }
+  void add_plain_name_usages(const std::vector<ExportUse>& uses) {
+    for (const ExportUse& use : uses) {
+      if (auto usage = use.has_plain_name ? plain_names_.add_connection(use.token) : nullptr) {
+        plain_name_usages_.push_back(std::move(usage));
+      }
+    }
+  }
+  Result<> check_use(const ExportUse& use) {
+    if (!use.has_plain_name) {
+      return {};
+    }
+    if (use.client.is_advisory() && !clients_.was_client_admitted(use.client)) {
+      if (Result<> allowed = plain_names_.check_plain_name({use.client.export_name(), use.token});
+          !allowed) {
+        return allowed;
+      }
+    }
+    return clients_.check_client(use.client);
+  }
+
+  bool is_base(const proto::SnapshotExport& snapshot) const {
+    return !session_->is_snapshot() || snapshot.epoch() < session_->snapshot_epoch_;
+  }
+  // Null if there is none, or if this handle holds an earlier snapshot of that name.
+  const proto::SnapshotExport* find_base(const std::string& name) const {
+    const proto::VolumeAssignment& header = session_->assignment_->header;
+    const auto& snapshots = header.snapshots();
+    const auto base =
+        std::ranges::find(snapshots, get_plain_name(name), &proto::SnapshotExport::name);
+    const auto held = held_snapshots_.find(name);
+    const bool is_found =
+        base != snapshots.end() && is_base(*base) &&
+        matches_export_token(name, compute_snapshot_token({session_->context_.pool.get_cluster_id(),
+                                                           header.volume_id()},
+                                                          base->epoch())) &&
+        (held == held_snapshots_.end() || held->second->second == base->epoch());
+    return is_found ? &*base : nullptr;
+  }
+  void hold_snapshot(const std::string& name, SnapshotEpoch epoch) {
+    if (!held_snapshots_.contains(name)) {
+      held_snapshots_[name] = session_->context_.open_snapshots.emplace(
+          session_->assignment_->header.volume_id(), epoch);
+      session_->context_.on_change();
+    }
+  }
+
+  void handle_resize() override {
+    session_->context_.pool.get_runtime().loop.defer(lifetime_.bind([this] {
+      if (on_resize_) {
+        on_resize_();
+      }
+    }));
+  }
+  void handle_end() override {
+    session_->context_.pool.get_runtime().loop.defer(lifetime_.bind([this] {
+      if (on_end_) {
+        std::exchange(on_end_, nullptr)();
+      }
+    }));
+  }
+
+  void submit_read(uint64_t offset, uint32_t size, ReadCallback on_done,
+                   const IoOptions& options) override {
+    submit_request(offset, size, {.on_done = std::move(on_done)}, options);
+  }
+  void submit_write(uint64_t offset, Buffer data, WriteCallback on_done,
+                    const IoOptions& options) override {
+    const size_t size = data.size();
+    submit_request(offset, size, {.data = std::move(data), .on_done = std::move(on_done)}, options);
+  }
+  void submit_write_zeroes(uint64_t offset, uint64_t size, WriteCallback on_done,
+                           const IoOptions& options) override {
+    submit_request(offset, size, {.on_done = std::move(on_done)}, options);
+  }
+  void submit_allocation_query(uint64_t offset, uint64_t size, AllocationCallback on_done,
+                               const IoOptions& options) override {
+    VolumeRequest::QueryCallback on_queried =
+        [on_done = std::move(on_done)](Result<Changes> result) mutable {
+          on_done(result.map([](Changes& found) {
+            return Allocation{found.end_offset, std::move(found.data_bytes)};
+          }));
+        };
+    submit_request(offset, size, {.on_done = std::move(on_queried), .kind = Kind::kAllocation},
+                   options);
+  }
+
+  // A query answers only for a prefix of its range.
+  static uint64_t clip_query_size(const VolumeRequest& request, uint64_t offset, uint64_t size) {
+    if (request.is_change_query()) {
+      return std::min(size, kStripeSize - offset % kStripeSize);
+    }
+    return request.kind == Kind::kAllocation
+               ? std::min(size, kMaxAllocationQueryBytes - offset % kExtentSize)
+               : size;
+  }
+  void submit_request(uint64_t offset, uint64_t size, VolumeRequest&& request,
+                      const IoOptions& options) {
+    request.client = &lifetime_;
+    if (const std::optional<RequestViolation> violation = find_request_violation(
+            {get_size(), is_read_only()}, get_io_kind(request), offset, size)) {
+      request.error = make_error(ErrorCode::kInvalidArgument, "{} (export={} offset={} length={})",
+                                 violation->cause, session_->name_, offset, size)
+                          .value();
+      request.defer_completion(session_->context_.pool.get_runtime().loop);
+      return;
+    }
+    size = clip_query_size(request, offset, size);
+    const Instant now = session_->context_.pool.get_time();
+    request.is_background = options.is_background && !request.is_write();
+    request.offset = offset;
+    request.end_offset = request.answered_end_offset = offset + size;
+    request.is_at_volume_end = offset + size == session_->assignment_->header.size_bytes();
+    request.times = {options.arrival_time.value_or(now), now};
+    if (request.is_write() && !client_records_.empty()) {
+      clients_.record_reconnection(*client_records_.front());
+      if (!std::exchange(has_written_, true)) {
+        clients_.record_successor(*client_records_.front());
+      }
+    } else if (!client_records_.empty()) {
+      clients_.record_read(*client_records_.front());
+    }
+    if (session_->context_.checks_snapshot_names && !request.error &&
+        (session_->is_snapshot() || request.base_epoch != 0)) {
+      name_checker_.submit_request(std::move(request));
+    } else {
+      session_->requests_.submit(std::move(request));
+    }
+  }
+
+  std::shared_ptr<VolumeSession> session_;
+  ClientLedger& clients_;
+  PlainNameTable& plain_names_;
+  ExportToken token_;
+  bool has_plain_name_;
+  std::vector<PlainNameTable::UsagePointer> plain_name_usages_;
+  bool has_ended_cleanly_ = false;
+  std::vector<ClientLedger::RecordPointer> client_records_;  // The export's is the first.
+  bool has_client_ended_ = false;
+  bool is_client_unanswered_ = false;
+  bool has_written_ = false;
+  NameChecker name_checker_{session_->context_, *session_->assignment_, session_->requests_};
+  std::list<Lease*>::iterator lease_;
+  Callback<> on_resize_;
+  Callback<> on_end_;
+  // By base name. The empty name stands for the exported snapshot.
+  std::map<std::string, GatewayContext::OpenSnapshots::iterator> held_snapshots_;
+  Lifetime lifetime_;
+};
+
+std::unique_ptr<Volume> open_export_handle(std::shared_ptr<VolumeSession> session,
+                                           const ExportHandleOptions& options) {
+  return std::make_unique<ExportHandle>(std::move(session), options);
+}
+
+}  // namespace steadydisk
