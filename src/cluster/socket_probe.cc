@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "nbd/protocol.h"
+#include "frontend/nbd/protocol.h"
 #include "posix/descriptor.h"
 #include "uring/socket_address.h"
 

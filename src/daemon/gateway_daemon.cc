@@ -7,8 +7,8 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
-#include "nbd/server.h"
-#include "nbd/start_tls_network.h"
+#include "frontend/nbd/server.h"
+#include "frontend/nbd/start_tls_network.h"
 #include "posix/descriptor.h"
 #include "posix/files.h"
 #include "uring/atomic_state_file.h"

@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "base/check.h"
-#include "nbd/protocol.h"
+#include "frontend/nbd/protocol.h"
 
 namespace steadydisk::bench {
 namespace {

@@ -5,9 +5,9 @@
 #include <string>
 
 #include "base/result.h"
+#include "frontend/nbd/nbd_limits.h"
 #include "io/event_loop.h"
 #include "io/network.h"
-#include "nbd/nbd_limits.h"
 #include "volume/volume.h"
 
 namespace steadydisk {

@@ -1,10 +1,10 @@
-#include "nbd/server.h"
+#include "frontend/nbd/server.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "nbd/memory_directory.h"
-#include "nbd/scripted_client.h"
+#include "frontend/nbd/memory_directory.h"
+#include "frontend/nbd/scripted_client.h"
 #include "simio/expected_failure.h"
 #include "simio/simulated_network.h"
 

@@ -1,8 +1,8 @@
-#include "nbd/block_status.h"
+#include "frontend/nbd/block_status.h"
 
 #include <algorithm>
 
-#include "nbd/reply.h"
+#include "frontend/nbd/reply.h"
 
 namespace steadydisk::nbd {
 namespace {

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "nbd/protocol.h"
-#include "nbd/request.h"
+#include "frontend/nbd/protocol.h"
+#include "frontend/nbd/request.h"
 #include "simio/simulated_process.h"
 
 namespace steadydisk::nbd {

@@ -1,10 +1,10 @@
-#include "nbd/start_tls_network.h"
+#include "frontend/nbd/start_tls_network.h"
 
 #include <algorithm>
 #include <vector>
 
-#include "nbd/handshake.h"
-#include "nbd/reply.h"
+#include "frontend/nbd/handshake.h"
+#include "frontend/nbd/reply.h"
 
 namespace steadydisk::nbd {
 namespace {

@@ -1,4 +1,4 @@
-#include "nbd/reply.h"
+#include "frontend/nbd/reply.h"
 
 #include <absl/strings/ascii.h>
 

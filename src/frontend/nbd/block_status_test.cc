@@ -1,10 +1,10 @@
-#include "nbd/block_status.h"
+#include "frontend/nbd/block_status.h"
 
 #include <gmock/gmock.h>
 
-#include "nbd/memory_directory.h"
-#include "nbd/scripted_client.h"
-#include "nbd/server.h"
+#include "frontend/nbd/memory_directory.h"
+#include "frontend/nbd/scripted_client.h"
+#include "frontend/nbd/server.h"
 
 namespace steadydisk::nbd {
 namespace {

@@ -1,4 +1,4 @@
-#include "nbd/request.h"
+#include "frontend/nbd/request.h"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "nbd/session.h"
+#include "frontend/nbd/session.h"
 
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/rare_path.h"
-#include "nbd/block_status.h"
-#include "nbd/reply.h"
+#include "frontend/nbd/block_status.h"
+#include "frontend/nbd/reply.h"
 
 namespace steadydisk::nbd {
 namespace {

@@ -1,12 +1,12 @@
-#include "nbd/handshake.h"
+#include "frontend/nbd/handshake.h"
 
 #include <array>
 #include <utility>
 
 #include "access/export_policy.h"
 #include "base/export_token.h"
-#include "nbd/block_status.h"
-#include "nbd/reply.h"
+#include "frontend/nbd/block_status.h"
+#include "frontend/nbd/reply.h"
 
 namespace steadydisk::nbd {
 namespace {

@@ -1,8 +1,8 @@
 #include <spdlog/spdlog.h>
 
-#include "nbd/memory_directory.h"
-#include "nbd/scripted_client.h"
-#include "nbd/server.h"
+#include "frontend/nbd/memory_directory.h"
+#include "frontend/nbd/scripted_client.h"
+#include "frontend/nbd/server.h"
 
 namespace steadydisk::nbd {
 namespace {

@@ -7,9 +7,9 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "frontend/nbd/protocol.h"
+#include "frontend/nbd/request.h"
 #include "io/network.h"
-#include "nbd/protocol.h"
-#include "nbd/request.h"
 #include "volume/volume.h"
 
 namespace steadydisk::nbd {

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <string_view>
 
-#include "nbd/protocol.h"
-#include "nbd/request.h"
+#include "frontend/nbd/protocol.h"
+#include "frontend/nbd/request.h"
 #include "volume/volume.h"
 
 // The encoding of the server's replies.

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "nbd/protocol.h"
+#include "frontend/nbd/protocol.h"
 #include "volume/request_validation.h"
 #include "volume/volume.h"
 

@@ -1,4 +1,4 @@
-#include "nbd/server.h"
+#include "frontend/nbd/server.h"
 
 #include <spdlog/spdlog.h>
 
@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/rare_path.h"
-#include "nbd/session.h"
+#include "frontend/nbd/session.h"
 #include "volume/memory_budget.h"
 
 namespace steadydisk {

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "nbd/request.h"
+#include "frontend/nbd/request.h"
 
 // The metadata contexts: base:allocation, and a dirty bitmap for each base of the export.
 namespace steadydisk::nbd {

@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <thread>
 
-#include "nbd/memory_directory.h"
-#include "nbd/server.h"
+#include "frontend/nbd/memory_directory.h"
+#include "frontend/nbd/server.h"
 #include "uring/uring_network.h"
 
 namespace steadydisk::nbd {

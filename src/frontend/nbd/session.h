@@ -12,11 +12,11 @@
 
 #include "base/buffer.h"
 #include "base/callback.h"
+#include "frontend/nbd/handshake.h"
+#include "frontend/nbd/nbd_limits.h"
+#include "frontend/nbd/request.h"
 #include "io/event_loop.h"
 #include "io/network.h"
-#include "nbd/handshake.h"
-#include "nbd/nbd_limits.h"
-#include "nbd/request.h"
 #include "volume/memory_budget.h"
 
 namespace steadydisk::nbd {
