@@ -186,6 +186,19 @@ TEST_F(OwnershipTest, OnlyTheFirstStartOnAnotherPathWaits) {
   EXPECT_LT(measure_restart(), 100ms);
 }
 
+TEST_F(OwnershipTest, RestartReplacesAForeignSecondCopyOfTheClaim) {
+  constexpr uint64_t kClaimBlock = kBlocksPerSuperblockCopy + 1;
+  use_other_path();
+  ASSERT_TRUE(restart_store());
+  const SimulatedDisk::Image foreign_image = disk.get_image();
+  wrap_device = std::identity();
+  ASSERT_TRUE(restart_store());
+  restore_block(foreign_image, kClaimBlock);
+  ASSERT_TRUE(restart_store());
+  EXPECT_TRUE(std::ranges::equal(disk.get_image().at(kClaimBlock).get_bytes(),
+                                 disk.get_image().at(1).get_bytes()));
+}
+
 TEST_F(OwnershipTest, CrashDuringTheWaitRepeatsIt) {
   use_other_path();
   crash_store();

@@ -47,20 +47,28 @@ std::optional<Claim> decode_claim(std::span<const std::byte> block, uint64_t sto
 
 void DeviceLease::acquire_lease(const Request& request, Callback<bool> on_done) {
   store_id_ = request.store_id;
-  auto check_claim = [this, request, start_time = loop_.get_time(),
-                      on_done = std::move(on_done)](const Buffer& blocks) mutable {
-    const Claim claim = decode_claim(blocks.get_bytes(), store_id_).value_or(Claim{});
-    const Claim settled_claim =
-        decode_claim(blocks.get_bytes().subspan(kBlockSize), store_id_).value_or(Claim{});
-    if (claim.lock_id != lock_id_ || claim != settled_claim) {
-      replace_claim(request, std::move(on_done));
-      return;
-    }
-    // The lock proves that the last holder has exited.
-    end_time_ = start_time + kDuration;
-    on_done(/*has_waited=*/false);
-  };
-  read_claim(0, 2, /*is_last=*/false, std::move(check_claim));
+  check_claim(0, loop_.get_time(), request, std::move(on_done));
+}
+
+// Simultaneous claims can leave the copies different.
+void DeviceLease::check_claim(uint64_t copy_index, Instant start_time, const Request& request,
+                              Callback<bool> on_done) {
+  read_claim(
+      copy_index, 2, /*is_last=*/false,
+      [=, this, on_done = std::move(on_done)](const Buffer& blocks) mutable {
+        const Claim claim = decode_claim(blocks.get_bytes(), store_id_).value_or(Claim{});
+        const Claim settled_claim =
+            decode_claim(blocks.get_bytes().subspan(kBlockSize), store_id_).value_or(Claim{});
+        if (claim.lock_id != lock_id_ || claim != settled_claim) {
+          replace_claim(request, std::move(on_done));
+        } else if (copy_index + 1 < kSuperblockCopyCount) {
+          check_claim(copy_index + 1, start_time, request, std::move(on_done));
+        } else {
+          // The lock proves that the last holder has exited.
+          end_time_ = start_time + kDuration;
+          on_done(/*has_waited=*/false);
+        }
+      });
 }
 
 void DeviceLease::replace_claim(const Request& request, Callback<bool> on_done) {

@@ -42,6 +42,8 @@ class DeviceLease {
  private:
   // Tries the other copy after an error. The blocks are zero if both fail.
   void read_claim(uint64_t copy_index, size_t block_count, bool is_last, Callback<Buffer> on_done);
+  void check_claim(uint64_t copy_index, Instant start_time, const Request& request,
+                   Callback<bool> on_done);
   void replace_claim(const Request& request, Callback<bool> on_done);
 
   EventLoop& loop_;
