@@ -35,10 +35,38 @@ and no gateway awaits that. `may_need_rewrite` and the attachment are checked ag
 | Wait for space once an attempt's outcome is unknown | The trim that would free it waits behind that number. |
 | State that a failed write may have taken effect, and compare the bytes | Chosen. |
 
-**Limit.** If the primary's copy of the colliding block is also corrupt, and it has forgotten the number's index, the delayed copy
-replaces that block. It does so whole, and never over a later write.
+**Limit.** If the primary's copy of the colliding block was also corrupt, and it had forgotten the number's index, the delayed copy
+replaced that block. The next section replaces case 3.
 
 **Tests.** `ChecksumCollisionTest.DelayedCopyOfARefusedWriteHasNoEffect` fails without the fix. `resend.pml` has a counterexample
 without `WATERMARK_REPLACES_ONLY_CORRUPT_BLOCK`. The simulator's checkers already hold failed writes to their atomicity and order.
 
 **Cost.** After a takeover, one device read for each resend whose index the primary does not remember.
+
+## A corrupt block
+
+Case 3 had three tests (a remembered index, the last number, a watermark at the version). The last two exclude a later write, but not an
+earlier one, and the model's assertion exempted corrupt blocks.
+
+**Invariant.** A gateway stops sending a write before it sends that write's empty replacement, or a later write to its blocks. A
+request's watermark names an entry that existed when it was sent. So both lie above the watermark of every request for that write.
+
+**Rule.** A duplicate replaces a corrupt block only if its watermark is at or above the barrier that starts the primary's term, and the
+last empty mutation of that term. Case 1 excludes the substitute of a doubtful write, which has the number but not the data.
+
+**Safety.** Every empty mutation of the log is then at or below the watermark, and so is the block's version, which `may_need_rewrite`
+requires to be of an earlier term. By the invariant, the log has no replacement and no later write. The number is a duplicate, so it was
+appended with its data, and the corrupt block is a copy of that data. During the read no replacement can be appended, since it would be a
+duplicate too, and `may_need_rewrite` is checked again for a later write. Every rewrite under this rule was one before.
+
+**Liveness.** Other duplicates of a corrupt block get `kCorrupt`, never an acknowledgement. The gateway, also that of 0.2.1, then commits a
+barrier, alone, and sends this write first. That costs two round trips where the last number or an old watermark used to suffice.
+
+| Option | Verdict |
+| --- | --- |
+| Store the last refused number in the group's head | Needs cluster version 4, and blocks the repair of an earlier write that is still awaited. |
+| Fence again before each `ENOSPC` | Stops the whole volume for each refusal. |
+| The watermark covers every empty mutation | Chosen. No stored state and no message changes. |
+
+**Tests.** `DelayedCopyOfARefusedWriteDoesNotReplaceACorruptBlock` and `WriteRefusedInAnEarlierTermDoesNotReplaceACorruptBlock`. `resend.pml`
+has a counterexample without either half of the rule.

@@ -13,9 +13,11 @@
 #define CORRUPT_RESEND_IS_REFUSED 2
 #define REWRITE_NEEDS_COVERING_WATERMARK 3
 #define WATERMARK_REPLACES_ONLY_CORRUPT_BLOCK 4
+#define WATERMARK_COVERS_EMPTY_MUTATIONS 5
 
 byte last_index;
 byte first_index; /* Of the primary's term. */
+byte last_empty_index; /* Of the primary's term. */
 /* The primary's newest version of the block. */
 byte version_index;
 byte version_value;
@@ -52,11 +54,13 @@ inline deliver_request(request_watermark) {
     if
     :: !has_first_sequence ||
        (version_index != 0 && version_index < first_index &&
-        (is_corrupt -> RULE(REWRITE_NEEDS_COVERING_WATERMARK, version_index <= request_watermark) :
+        (is_corrupt ->
+         RULE(REWRITE_NEEDS_COVERING_WATERMARK, first_index <= request_watermark) &&
+         RULE(WATERMARK_COVERS_EMPTY_MUTATIONS, last_empty_index <= request_watermark) :
          RULE(REWRITE_COMPARES_BYTES, version_value == 1) ||
          (IS_REMOVED(WATERMARK_REPLACES_ONLY_CORRUPT_BLOCK) &&
           version_index <= request_watermark))) ->
-       answered_write_is_final = !is_first_write_answered || is_corrupt || version_value == 1;
+       answered_write_is_final = !is_first_write_answered || version_value == 1;
        assert(answered_write_is_final);
        has_first_sequence = true;
        append_write(1);
@@ -88,6 +92,7 @@ end:
   :: d_step {
        is_first_write_refused && last_index < MAX_INDEX ->
        last_index = last_index + !has_first_sequence;
+       last_empty_index = (has_first_sequence -> last_empty_index : last_index);
        has_first_sequence = true;
        is_first_write_answered = true
      }
@@ -103,6 +108,7 @@ end:
        last_index < MAX_INDEX ->
        last_index++;
        first_index = last_index;
+       last_empty_index = 0;
        if
        :: is_corrupt = version_index != 0
        :: is_corrupt = false

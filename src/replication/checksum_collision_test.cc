@@ -34,13 +34,27 @@ class ChecksumCollisionTest : public GroupFixture {
     const Buffer data = std::get<ReadReply>(read_block(id, 0).value()).data;
     return {reinterpret_cast<const char*>(data.data()), kFirstText.size()};
   }
-  void corrupt_colliding_write() {
+  void corrupt_colliding_write() { corrupt_text_write(colliding_write); }
+  void corrupt_text_write(const Mutation& write) {
     SimulatedDisk& disk = get_member(2).get_disk();
     for (const auto& [slot, contents] : SimulatedDisk::Image(disk.get_image())) {
-      if (std::ranges::equal(contents.get_bytes(), colliding_write.data.get_bytes())) {
+      if (std::ranges::equal(contents.get_bytes(), write.data.get_bytes())) {
         disk.corrupt_block(slot * kBlockSize);
       }
     }
+  }
+  // Afterwards no member remembers the index of the empty mutation.
+  void refuse_colliding_write(NodeId primary_id) {
+    ASSERT_TRUE(commit_operation(primary_id, Mutation{.sequence = colliding_write.sequence}));
+    ASSERT_TRUE(commit_operation(primary_id, Barrier{}) && write_block(primary_id, 5, 3));
+  }
+  void expect_delayed_copy_refused(LogPosition request_watermark) {
+    world.run_for(1s);
+    corrupt_text_write(first_write);
+    watermark = request_watermark;
+    wait_for_reply(send_operation(2, colliding_write));
+    world.run_for(1s);
+    EXPECT_EQ(read_text(3), kFirstText);
   }
   // Member 2 restarts with `colliding_write` unreadable, and member 1 stays down.
   void suspend_colliding_write() {
@@ -82,6 +96,22 @@ TEST_F(ChecksumCollisionTest, DelayedCopyOfARefusedWriteHasNoEffect) {
   watermark = request_watermark;
   ASSERT_TRUE(commit_operation(2, colliding_write));
   EXPECT_EQ(read_text(2), kFirstText);
+}
+
+TEST_F(ChecksumCollisionTest, DelayedCopyOfARefusedWriteDoesNotReplaceACorruptBlock) {
+  ASSERT_TRUE(commit_operation(1, first_write));
+  ASSERT_TRUE(elect_primary(2));
+  const LogPosition request_watermark = watermark;
+  refuse_colliding_write(2);
+  expect_delayed_copy_refused(request_watermark);
+}
+
+TEST_F(ChecksumCollisionTest, WriteRefusedInAnEarlierTermDoesNotReplaceACorruptBlock) {
+  ASSERT_TRUE(commit_operation(1, first_write));
+  const LogPosition request_watermark = watermark;
+  refuse_colliding_write(1);
+  ASSERT_TRUE(elect_primary(2));
+  expect_delayed_copy_refused(request_watermark);
 }
 
 TEST_F(ChecksumCollisionTest, DelayedDuplicateDoesNotReplaceANewerWriteThatIsCorrupt) {

@@ -148,7 +148,9 @@ Reason Primary::get_busy_reason(const Mutation& mutation) const {
 
 void Primary::compare_resend(Waiter& waiter, Mutation resend, LogPosition watermark) {
   waiter.is_comparing = true;
-  const bool is_newest = is_newest_write(context_, resend, watermark);
+  // A gateway stops sending a write before it sends its empty replacement or a later write to its
+  // blocks, so those lie above the watermark of every request for it.
+  const bool is_newest = watermark.index >= std::max(first_index_, last_empty_index_);
   const BlockRange blocks = resend.blocks;
   context_.stored.read_blocks(
       blocks, context_.log.get_applied_index(),
@@ -156,8 +158,8 @@ void Primary::compare_resend(Waiter& waiter, Mutation resend, LogPosition waterm
                       attachment = context_.log.get_head().fence.attachment,
                       resend = std::move(resend)](const BlockData& stored) mutable {
         if (!stored.corrupt_versions.empty() && !is_newest) {
-          // The resend is either the only intact copy, or a delayed duplicate that would replace a
-          // newer write. A gateway that still awaits it proves that with a higher watermark.
+          // The resend is either the only intact copy, or a delayed duplicate that would replace
+          // another write. A gateway that still awaits it proves that with a higher watermark.
           count_rare_path<"replication.resend_of_corrupt_block">();
           context_.unrepaired.add_versions(stored.corrupt_versions);
           refuse_resend(waiter, Reason::kCorrupt);
@@ -266,6 +268,8 @@ Result<> Primary::append_operation(Operation operation) {
   const LogIndex index = context_.log.get_last_index() + 1;
   if (!std::holds_alternative<Mutation>(operation)) {
     last_control_index_ = index;
+  } else if (std::get<Mutation>(operation).kind == Mutation::Kind::kEmpty) {
+    last_empty_index_ = index;
   }
   const bool is_membership = std::holds_alternative<Membership>(operation);
   STEADYDISK_CHECK(!is_membership || context_.log.is_membership_committed(),

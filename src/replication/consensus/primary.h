@@ -57,7 +57,7 @@ class Primary {
   std::optional<Rejection::Reason> append_mutation(Mutation&& mutation);
   std::optional<Rejection::Reason> admit_control_operation(Operation&& operation);
   Rejection::Reason get_busy_reason(const Mutation& mutation) const;
-  // Appends `resend` again if the stored blocks equal its data, or are corrupt and no later write.
+  // Appends `resend` again if the stored blocks equal its data, or are its own corrupt copy.
   // Refuses it for other corrupt blocks. `waiter` is in `waiters_`.
   void compare_resend(Waiter& waiter, Mutation resend, LogPosition watermark);
   void rewrite_resend(Waiter& waiter, Mutation resend);
@@ -90,6 +90,7 @@ class Primary {
   SpaceCredit space_credit_;
   size_t inherited_bytes_ = 0;  // Uncommitted data of earlier terms.
   LogIndex last_control_index_ = 0;
+  LogIndex last_empty_index_ = 0;  // Of this term's last empty mutation.
   std::vector<AppendStream> streams_;
   std::deque<Waiter> waiters_;
   size_t secured_waiter_count_ = 0;  // This many at the front have no unanswered mutation.

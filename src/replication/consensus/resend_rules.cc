@@ -37,26 +37,11 @@ bool may_need_rewrite(const MemberContext& context, const Mutation& mutation,
 
 bool is_stored_write(const MemberContext& context, const Mutation& mutation) {
   const std::optional<LogIndex> index = context.log.find_applied_mutation(mutation.sequence);
-  return std::ranges::all_of(
-      std::views::iota(mutation.blocks.first, mutation.blocks.get_end()),
-      [&](BlockNumber block) { return context.stored.get_newest_version(block).index == index; });
-}
-
-bool is_newest_write(const MemberContext& context, const Mutation& mutation,
-                     LogPosition watermark) {
-  const bool is_last = mutation.sequence == context.log.get_head().last_sequence;
-  const std::optional<LogIndex> index = context.log.find_applied_mutation(mutation.sequence);
-  return std::ranges::all_of(
-      std::views::iota(mutation.blocks.first, mutation.blocks.get_end()), [&](BlockNumber block) {
-        const LogIndex version_index = context.stored.get_newest_version(block).index;
-        // A version below `index` shows that the write was refused, and committed as an empty one.
-        if (index && version_index <= *index) {
-          return version_index == *index;
-        }
-        // A gateway sends no later write to these blocks while it awaits this one, so such a write
-        // lies above the watermark of each request for this one.
-        return is_last || version_index <= watermark.index;
-      });
+  return index && context.log.get_head().find_doubt(*index) == nullptr &&
+         std::ranges::all_of(std::views::iota(mutation.blocks.first, mutation.blocks.get_end()),
+                             [&](BlockNumber block) {
+                               return context.stored.get_newest_version(block).index == index;
+                             });
 }
 
 bool needs_rewrite(const MemberContext& context, const Mutation& mutation, LogIndex first_index,

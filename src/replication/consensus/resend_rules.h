@@ -22,13 +22,9 @@ bool may_need_rewrite(const MemberContext& context, const Mutation& mutation, Lo
 // blocks, so that a rewrite needs no comparison.
 bool is_stored_write(const MemberContext& context, const Mutation& mutation);
 
-// True if no later write can have replaced the blocks of `mutation`, so that it may replace corrupt
-// ones. The log contains `watermark`, that of its request, and may_need_rewrite() is true.
-bool is_newest_write(const MemberContext& context, const Mutation& mutation, LogPosition watermark);
-
-// `stored` was read for `mutation` while may_need_rewrite() was true, and is intact unless
-// is_newest_write() was true too. Another write can have the same checksums, so only equal bytes
-// prove that a rewrite changes no intact block.
+// `stored` was read for `mutation` while may_need_rewrite() was true, and is intact unless the
+// request's watermark proves that `mutation` wrote it. Another write can have the same checksums,
+// so only equal bytes prove that a rewrite changes no intact block.
 bool needs_rewrite(const MemberContext& context, const Mutation& mutation, LogIndex first_index,
                    const BlockData& stored);
 
