@@ -33,3 +33,8 @@ The request with the lower grant now waits until the other has started or failed
 the two phases, and a restore could leave it partial. The prepared fence of version 4 now names its own volume's snapshot, and a request shares an earlier prepared
 grant only if that names the same snapshots. Listing all the epochs in the started fence would have made a fence grow with the consistency group. A packed
 grant has no bits for an epoch, and 0.2.1 would complete it with its peer's, so the gap stays until finalization. `RestoreJointRevertEpochsTest` fails without the field.
+
+**A subset.** An independent tester (a model) found that a revert of two volumes could start the prepared id of an abandoned revert of three. Any later restore then
+reverted the third, and lost its data. The id is now a hash of the grant and of all the selected snapshots, and a request starts only an id that matches its own selection.
+Searching the catalog for other holders of the id would have missed a volume whose groups were silent in a merge. A packed grant has 20 bits of the hash.
+`RestoreRevertsNoVolumeThatALaterRequestHasOmitted` failed before.

@@ -37,7 +37,8 @@ A backup from before an image's first saved heartbeat still has R's mark. R is t
 | Then | Every host but C starts, and the guest reads the block. | The same |
 
 A, B and etcd can have the same bytes in both, since each has returned to its contents from the time of the backup. Execution 2 has no disk fault, so the group must serve without C, and in execution 1 that returns older data.
-`catalog restore` adds no knowledge of the image either.
+`catalog restore` adds no knowledge of the image either. With one image, let A keep its disk and be the host that stays down, and let C miss `w`. Execution 2 is then a power loss that destroys A
+and etcd, followed by the same restore. B, C and the catalog are again equal in both. That group has two intact voters and has lost one host, so it must serve.
 
 A backup can also have O's registration without its heartbeat. That equals the catalog after the delayed registration of an earlier, dead process of R itself, which has the same old mark. No disk has failed then, so R must count as intact.
 

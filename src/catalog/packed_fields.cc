@@ -58,9 +58,13 @@ proto::RevertIntent unpack_revert_intent(uint64_t grant) {
   return intent;
 }
 
-uint64_t pack_prepared_grant(uint64_t highest_grant, uint64_t random_bits) {
+uint64_t pack_prepared_grant(uint64_t highest_grant, uint64_t hash) {
   return (highest_grant / kPreparedGrantStep + 1) * kPreparedGrantStep +
-         random_bits % kRevertIdUnit * kRevertIdUnit;
+         hash % kRevertIdUnit * kRevertIdUnit;
+}
+
+bool has_packed_hash(uint64_t prepared_grant, uint64_t hash) {
+  return prepared_grant / kRevertIdUnit % kRevertIdUnit == hash % kRevertIdUnit;
 }
 
 }  // namespace steadydisk

@@ -20,7 +20,8 @@ uint64_t pack_catalog_mark(const proto::CatalogMark& mark, uint64_t previous_rev
 
 // An ordinary grant can have the form of a phase, so never call it from cluster version 4 on.
 proto::RevertIntent unpack_revert_intent(uint64_t grant);
-// A grant above `highest_grant` with the phase PREPARED, whose id has 20 of `random_bits`.
-uint64_t pack_prepared_grant(uint64_t highest_grant, uint64_t random_bits);
+// A grant above `highest_grant` with the phase PREPARED, whose id has 20 bits of `hash`.
+uint64_t pack_prepared_grant(uint64_t highest_grant, uint64_t hash);
+bool has_packed_hash(uint64_t prepared_grant, uint64_t hash);
 
 }  // namespace steadydisk

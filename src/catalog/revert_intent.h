@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "base/version.h"
 #include "catalog/catalog.pb.h"
@@ -27,9 +28,16 @@ inline bool is_revert_prepared(const proto::VolumeRecord& volume, FormatVersion 
 
 uint64_t get_revert_id(const proto::VolumeRecord::JointRevert& revert);
 
-// Raises the grant to at least `min_grant`. Equal arguments give all volumes the same grant.
-void set_revert_prepared(proto::VolumeRecord& volume, uint64_t min_grant, uint64_t revert_id,
-                         uint64_t snapshot_epoch, FormatVersion cluster_version);
+// `snapshots` has the snapshot of each volume of the revert, and so one of `volume`. Raises the
+// grant to at least `min_grant`. Equal arguments give all volumes the same grant and revert id.
+void set_revert_prepared(proto::VolumeRecord& volume, uint64_t min_grant,
+                         std::span<const proto::SnapshotRecord> snapshots,
+                         FormatVersion cluster_version);
+// True if the volume is prepared for exactly `snapshots`. A restored catalog completes a started
+// revert in every volume with its id, so no other selection may start that id.
+bool is_revert_prepared_for(const proto::VolumeRecord& volume,
+                            std::span<const proto::SnapshotRecord> snapshots,
+                            FormatVersion cluster_version);
 // Raises the grant of a prepared volume.
 void set_revert_started(proto::VolumeRecord& volume);
 // True while some group may lack a started revert that only its grant identifies. The cluster

@@ -161,13 +161,10 @@ class RevertTask final : public AdminTask {
     }
     const proto::RevertIntent newest = get_intent(*std::ranges::max(
         volumes, {}, [](const VolumeState* volume) { return volume->record.grant(); }));
-    const bool are_all_prepared =
-        newest.phase() == proto::RevertIntent::PREPARED &&
-        std::ranges::all_of(snapshots_, [&](const proto::SnapshotRecord& snapshot) {
-          const proto::RevertIntent intent = get_intent(state_.get_volume(snapshot.volume_id()));
-          return intent.revert_id() == newest.revert_id() &&
-                 (are_intents_packed() || intent.snapshot_epoch() == snapshot.epoch());
-        });
+    const bool are_all_prepared = std::ranges::all_of(volumes, [&](const VolumeState* volume) {
+      return get_intent(*volume).revert_id() == newest.revert_id() &&
+             is_revert_prepared_for(volume->record, snapshots_, state_.get_cluster_version());
+    });
     // A request for some of the volumes has issued a higher prepared grant. It must start or fail
     // first, or each request would replace the other's grant before a fence commits.
     if (prepared_grant_ != 0 && newest.grant() > prepared_grant_ &&
@@ -209,12 +206,10 @@ class RevertTask final : public AdminTask {
     for (const VolumeState* volume : volumes) {
       min_grant = std::max(min_grant, volume->record.grant() + kJointRevertMargin);
     }
-    const uint64_t revert_id = context_.runtime.get_random("revert_tasks").draw_bits() | 1;
     state_.get_writer().reserve_changes(volumes.size());
-    for (size_t index = 0; index < volumes.size(); ++index) {
-      set_revert_prepared(volumes[index]->record, min_grant, revert_id, snapshots_[index].epoch(),
-                          state_.get_cluster_version());
-      request_fence(state_, *volumes[index]);
+    for (VolumeState* volume : volumes) {
+      set_revert_prepared(volume->record, min_grant, snapshots_, state_.get_cluster_version());
+      request_fence(state_, *volume);
     }
   }
 

@@ -18,12 +18,19 @@ class UnstartedRevertTest : public RestoreEvidenceFixture {
     const uint64_t min_grant = 1 + std::ranges::max(list_records<proto::VolumeRecord>("volume"), {},
                                                     &proto::VolumeRecord::grant)
                                        .grant();
-    for (proto::VolumeRecord& record : list_records<proto::VolumeRecord>("volume")) {
+    std::vector<proto::VolumeRecord> records;
+    std::vector<proto::SnapshotRecord> snapshots;
+    for (const proto::VolumeRecord& record : list_records<proto::VolumeRecord>("volume")) {
       if (record.consistency_group() == "g") {
-        set_revert_prepared(record, min_grant, /*revert_id=*/7, snapshot_epoch, kNewestVersion);
-        record.set_is_fence_pending(true);
-        put_record(record);
+        records.push_back(record);
+        snapshots.emplace_back().set_volume_id(record.id());
+        snapshots.back().set_epoch(snapshot_epoch);
       }
+    }
+    for (proto::VolumeRecord& record : records) {
+      set_revert_prepared(record, min_grant, snapshots, kNewestVersion);
+      record.set_is_fence_pending(true);
+      put_record(record);
     }
     for (const auto& manager : cluster.get_managers()) {
       manager->start();
@@ -71,7 +78,7 @@ TEST_F(UnstartedRevertTest, RestoreRevertsNoVolumeThatALaterRequestHasOmitted) {
   ASSERT_NO_FATAL_FAILURE(restore_backup());
   world.run_for(10s);
   ASSERT_TRUE(attach_volume("c"));
-  run_expected_failure([&] { EXPECT_TRUE(verify_export("c", 2)); });
+  EXPECT_TRUE(verify_export("c", 2));
 }
 
 TEST_F(UnstartedRevertTest, VolumeWithoutAQuorumDoesNotBlockASnapshotOfItsPeer) {

@@ -43,6 +43,7 @@ VersionUsage get_entry_usage(const LogEntry& entry, const SlotList& slots) {
                           get_image_bytes(update.catalog_mark);
                  },
                  [](const Membership& membership) { return get_image_bytes(membership); },
+                 [](const Fence& fence) { return get_image_bytes(fence.revert_intent); },
                  [&](const auto&) { return slots.size() * sizeof(StoredVersion); }},
       entry.operation);
   const size_t doubt_bytes =
