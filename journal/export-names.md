@@ -54,7 +54,7 @@ The invariant: a leader trusts a gateway's marks only after comparing them with 
 | --- | --- |
 | A known gateway has no copy, at its first registration with this leader | Nothing tells a failover from a restore. A later loss of the file costs nothing, since the leader has compared already. |
 | An unknown gateway has a state file | Its record was removed or lost. |
-| An unknown gateway has none, after a merge (`may_lack_gateways`) | It may have joined after the backup. This was open even with `catalog restore`. |
+| An unknown gateway has none, after a merge or the rise (`may_lack_gateways`) | It may have joined after the backup. This was open even with `catalog restore`. |
 
 An independent reading found three more gaps, each now with a test that failed:
 
@@ -78,16 +78,14 @@ Converting the ledger's ended records into marks would refuse a running guest wh
 So records from below version 4 stay in force, and admit their own client despite a mark. Later records are advisory. They still make an unforced detach wait for a guest that is
 about to reconnect, and identify a renamed or paused gateway on one machine. Deleting the ledger needs a replacement for those uses.
 
-An export that ended below version 4 has no mark, so the rise adds them. A gateway's sequence is zero until then, so a new leader finishes an interrupted rise.
+An export that ended below version 4 has no mark, so the rise marks all names of every gateway, except those of its present exports. `gateway forget-clients --all` is the upgrade step.
+A gateway's sequence is zero until then, so a new leader finishes an interrupted rise.
 
-| Option | Result |
+| Narrower rule | Why the catalog cannot prove it |
 | --- | --- |
-| Mark all names, since the catalog records neither deleted volumes nor deleted snapshots | Built in the commit "Refuse plain names wherever export marks may be missing", and removed. It closes every case. But in every upgraded cluster, each new volume and snapshot then needs a confirmation first, and the rolling upgrade test failed at its next snapshot read. |
-| Mark each name for which the ledger has any record of an ended export, and all names if the ledger is missing or presumed | Chosen. The client is refused even if it is no longer recognized: after its proxy or the gateway's container has restarted, or the files were lost. |
-
-What remains is a client whose record was gone before the rise: a proxy has closed its connection, a second writer of its process has ended cleanly, or the boot id has changed.
-The catalog and the gateway's files then equal those after a client that has ended, reconnected and ended, or died in a reboot. Its successor sends the same bytes, and must be admitted.
-So only the first option refuses it, and the case is in the limits of recovery.
+| Only volumes with a grant above zero | A deleted volume may have had the name, and leaves no record. `highest_deleted_volume_id` misses the deletions before 0.2.1. |
+| Only names in the ledger | The ledger's gaps are the bug: a proxy's close erases the record. |
+| Not the names of new snapshots | A deleted snapshot's name is not recorded either. |
 
 An attachment that *began* below version 4 stays exposed until it ends. Its own client and the former one send the same name through the same socket, possibly from the same
 process, and 0.2.1 must be able to serve both after a rollback, so neither has a token. Refusing one refuses the running guest at its next reconnection.
@@ -96,3 +94,5 @@ process, and 0.2.1 must be able to serve both after a rollback, so neither has a
 
 - An import's assignment has no handover grant, so the first rule would have ended its session after the fence round.
 - The simulator's clients parse the listed names, and crashed on the first token.
+- Commit `6f05976` marked only the names with a record at the rise, to keep plain names working after an upgrade. It assumed that only a proxy's close erases a record.
+  A shared process and a new boot id erase it too, so a loss remained with default settings, and the commit was reverted.

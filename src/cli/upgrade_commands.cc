@@ -4,11 +4,13 @@
 
 #include "base/version.h"
 #include "control/daemon_software.h"
+#include "control/export_marks.h"
 
 namespace steadydisk {
 namespace {
 
 Result<> run_finalize(const CommandContext& context) {
+  uint32_t previous_version = 0;
   proto::AdminRequest request;
   request.mutable_get_status();
   return context.send_request(request)
@@ -20,6 +22,7 @@ Result<> run_finalize(const CommandContext& context) {
                             "the leading manager supports only version={}: upgrade the managers",
                             upgrade.target_version());
         }
+        previous_version = reply.status().upgrade().cluster_version();
         request.mutable_finalize_upgrade()->set_target_version(
             reply.status().upgrade().target_version());
         return context.send_request(request);
@@ -28,6 +31,12 @@ Result<> run_finalize(const CommandContext& context) {
         const uint32_t version = reply.status().upgrade().cluster_version();
         context.is_json ? print_json({{"cluster_version", version}})
                         : fmt::print("the cluster version is {}\n", version);
+        if (previous_version < kExportTokenVersion && version >= kExportTokenVersion) {
+          fmt::print(stderr,
+                     "warning: gateways now refuse the plain names of new exports; once no client "
+                     "of an ended attachment or a deleted snapshot runs, confirm that with "
+                     "`steadydisk gateway forget-clients --all`\n");
+        }
       });
 }
 

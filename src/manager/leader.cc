@@ -6,7 +6,7 @@
 
 #include "catalog/id_ranges.h"
 #include "manager/registry/cluster_version.h"
-#include "manager/state/client_copy.h"
+#include "manager/state/export_names.h"
 #include "manager/state/rollback_evidence.h"
 
 namespace steadydisk {
@@ -93,7 +93,7 @@ void Leader::start_leading() {
       context_.server.close_connection(id);  // The daemon repeats its message on the next one.
     }
   });
-  convert_clients_to_marks(state_);
+  mark_names_of_upgraded_gateways(state_);
   detector_.start_detection();
   admin_.load_records(std::exchange(remaining_contents_, {}));
 }

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/software_version.h"
-#include "manager/state/client_copy.h"
+#include "manager/state/export_names.h"
 
 namespace steadydisk {
 
@@ -12,8 +12,12 @@ void raise_cluster_version(const LeaderContext& context, FormatVersion version) 
   if (version <= state.get_cluster_record().format_version()) {
     return;
   }
+  const bool had_export_marks = state.get_cluster_version() >= kExportTokenVersion;
+  if (!had_export_marks && version >= kExportTokenVersion) {
+    state.set_may_lack_gateways(true);  // A removed gateway has left no record.
+  }
   state.set_format_version(version);
-  convert_clients_to_marks(state);
+  mark_names_of_upgraded_gateways(state);
   state.get_writer().run_when_durable([&versions = context.runtime.versions, version] {
     spdlog::info("the cluster version is now {}", version);
     versions.raise_cluster_version(version);

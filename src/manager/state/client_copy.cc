@@ -1,10 +1,7 @@
 #include "manager/state/client_copy.h"
 
 #include <algorithm>
-#include <map>
-#include <set>
 
-#include "base/export_name.h"
 #include "control/export_clients.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/export_names.h"
@@ -60,66 +57,7 @@ size_t truncate_clients(google::protobuf::RepeatedPtrField<proto::ExportClient>&
   return max_bytes;
 }
 
-bool is_copy_complete(const GatewayState& gateway) {
-  // The catalog's copy has the sequence 1 if it is truncated.
-  return (gateway.heartbeat.has_clients() ||
-          (gateway.clients.sequence() > 1 && !gateway.clients.is_outdated())) &&
-         std::ranges::none_of(gateway.clients.clients(), &proto::ExportClient::is_presumed);
-}
-
-// By volume name.
-std::map<std::string, std::set<uint32_t>> hash_former_client_names(const GatewayState& gateway) {
-  std::map<std::string, std::set<uint32_t>> name_hashes;
-  const auto add_client = [&](const proto::ExportClient& client) {
-    std::set<uint32_t>& hashes = name_hashes[split_export_name(client.export_name()).volume];
-    hashes.insert(client.name_hashes().begin(), client.name_hashes().end());
-    if (client.name_hashes().empty()) {
-      hashes.insert(hash_export_name(client.export_name()));
-    }
-  };
-  for (const proto::ExportClient& client : gateway.clients.clients()) {
-    if (client.has_export_ended()) {
-      add_client(client);
-    }
-  }
-  for (const auto& [volume_id, unreported] : gateway.unreported_clients) {
-    add_client(unreported.client);
-  }
-  return name_hashes;
-}
-
-// No report clears a mark without an id. It has the token of the name's present export, if any,
-// because that export's own client has no token to use instead.
-void mark_former_client_names(const ClusterState& state, GatewayState& gateway) {
-  std::map<uint32_t, ExportToken> present_tokens;
-  for (const NamedExport& target : list_gateway_exports(state, gateway)) {
-    present_tokens[hash_export_name(target.name)] = target.token;
-  }
-  for (const auto& [volume_name, hashes] : hash_former_client_names(gateway)) {
-    proto::ExportMark& mark = *gateway.export_marks.add_marks();
-    mark.set_volume_name(volume_name);
-    for (const uint32_t name_hash : hashes) {
-      mark.add_name_hashes(name_hash);
-      mark.add_tokens(present_tokens[name_hash]);
-    }
-  }
-}
-
 }  // namespace
-
-void convert_clients_to_marks(ClusterState& state) {
-  for (const auto& [name, unused] : state.get_gateways()) {
-    GatewayState& gateway = *state.find_gateway(name);
-    if (state.get_cluster_version() < kExportTokenVersion || gateway.export_marks.sequence() != 0) {
-      continue;
-    }
-    if (!is_copy_complete(gateway)) {
-      mark_all_new_names(state, gateway);
-    }
-    mark_former_client_names(state, gateway);
-    commit_export_marks(state, gateway);
-  }
-}
 
 void record_unreported_clients(ClusterState& state, const std::string& gateway_name,
                                const VolumeState& volume) {

@@ -16,9 +16,6 @@ bool update_forgotten_exports(const ClusterState& state, const GatewayState& gat
 // Adds what a gateway needs to recognize the clients of its earlier processes.
 void fill_previous_clients(ClusterState& state, GatewayState& gateway,
                            const proto::RegisterGateway& request, proto::GatewayRegistered& reply);
-// Marks the names of the exports that have ended below cluster version 4, and still have a recorded
-// client. Call after the rise, and when a leader starts, which may have to finish it.
-void convert_clients_to_marks(ClusterState& state);
 // Adds as much of the copy as a catalog transaction can hold.
 void fill_stored_clients(const GatewayState& gateway, proto::GatewayRecord& record);
 

@@ -70,8 +70,8 @@ class ClusterState {
     cluster_.set_format_version(version);
     writer_.put_record(cluster_);
   }
-  void clear_may_lack_gateways() {
-    cluster_.clear_may_lack_gateways();
+  void set_may_lack_gateways(bool may_lack_gateways) {
+    cluster_.set_may_lack_gateways(may_lack_gateways);
     writer_.put_record(cluster_);
   }
 

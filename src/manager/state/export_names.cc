@@ -19,12 +19,34 @@ bool is_snapshot_exported(const proto::VolumeRecord& record, const proto::Snapsh
                                  std::ranges::count(snapshot.gateways(), gateway_name) > 0);
 }
 
+std::vector<NamedExport> list_gateway_exports(const ClusterState& state,
+                                              const GatewayState& gateway) {
+  std::vector<NamedExport> exports;
+  for (const VolumeId id : gateway.volume_ids) {
+    const VolumeState& volume = state.get_volume(id);
+    const proto::VolumeRecord& record = volume.record;
+    if (record.gateway() == gateway.name || record.standby_gateway() == gateway.name) {
+      exports.push_back(make_attachment_export(state, record, gateway.name));
+    }
+    for (const auto& [name, snapshot] : volume.snapshots) {
+      if (is_snapshot_exported(record, snapshot, gateway.name)) {
+        exports.push_back(make_snapshot_export(state, record, snapshot));
+      }
+    }
+  }
+  return exports;
+}
+
 void mark_exports(ClusterState& state, const std::string& gateway_name,
                   const std::vector<NamedExport>& exports) {
   GatewayState& gateway = *state.find_gateway(gateway_name);
   if (has_export_tokens(state) && add_export_mark(gateway.export_marks, exports)) {
     commit_export_marks(state, gateway);
   }
+}
+
+void mark_all_new_names(const ClusterState& state, GatewayState& gateway) {
+  mark_all_names(gateway.export_marks, list_gateway_exports(state, gateway));
 }
 
 bool has_registered_with_leader(const GatewayState& gateway) {
@@ -118,26 +140,14 @@ void mark_ended_snapshot(ClusterState& state, const VolumeState& volume,
   }
 }
 
-std::vector<NamedExport> list_gateway_exports(const ClusterState& state,
-                                              const GatewayState& gateway) {
-  std::vector<NamedExport> exports;
-  for (const VolumeId id : gateway.volume_ids) {
-    const VolumeState& volume = state.get_volume(id);
-    const proto::VolumeRecord& record = volume.record;
-    if (record.gateway() == gateway.name || record.standby_gateway() == gateway.name) {
-      exports.push_back(make_attachment_export(state, record, gateway.name));
-    }
-    for (const auto& [name, snapshot] : volume.snapshots) {
-      if (is_snapshot_exported(record, snapshot, gateway.name)) {
-        exports.push_back(make_snapshot_export(state, record, snapshot));
-      }
+void mark_names_of_upgraded_gateways(ClusterState& state) {
+  for (const auto& [name, unused] : state.get_gateways()) {
+    GatewayState& gateway = *state.find_gateway(name);
+    if (has_export_tokens(state) && gateway.export_marks.sequence() == 0) {
+      mark_all_new_names(state, gateway);
+      commit_export_marks(state, gateway);
     }
   }
-  return exports;
-}
-
-void mark_all_new_names(const ClusterState& state, GatewayState& gateway) {
-  mark_all_names(gateway.export_marks, list_gateway_exports(state, gateway));
 }
 
 void initialize_export_marks(ClusterState& state, GatewayState& gateway,

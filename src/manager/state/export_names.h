@@ -1,7 +1,6 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "control/export_marks.h"
 #include "manager/state/cluster_state.h"
@@ -15,8 +14,6 @@ NamedExport make_attachment_export(const ClusterState& state, const proto::Volum
                                    const std::string& gateway_name);
 NamedExport make_snapshot_export(const ClusterState& state, const proto::VolumeRecord& record,
                                  const proto::SnapshotRecord& snapshot);
-std::vector<NamedExport> list_gateway_exports(const ClusterState& state,
-                                              const GatewayState& gateway);
 // Returns "NAME:TOKEN", or nothing below cluster version 4.
 std::string format_nbd_export(const ClusterState& state, const NamedExport& target);
 proto::ExportInfo make_export_info(const ClusterState& state, const GatewayState& gateway,
@@ -28,8 +25,10 @@ void mark_ended_attachments(ClusterState& state, VolumeState& volume);
 void mark_ended_snapshot(ClusterState& state, const VolumeState& volume,
                          const proto::SnapshotRecord& previous);
 
-// Refuses the plain names of all exports that `gateway` does not have yet. The caller commits.
-void mark_all_new_names(const ClusterState& state, GatewayState& gateway);
+// Exports that have ended below cluster version 4 have no marks, so this marks all names of each
+// gateway from that time. Call after the rise, and when a leader starts, which may have to finish
+// it.
+void mark_names_of_upgraded_gateways(ClusterState& state);
 // Call for a gateway that has just got its record. It marks all names if the gateway may have had
 // another record, which was removed or lost.
 void initialize_export_marks(ClusterState& state, GatewayState& gateway,

@@ -43,7 +43,7 @@ class ForgetClientsTask final : public AdminTask {
       }
     }
     if (request_.all_gateways()) {
-      state_.clear_may_lack_gateways();
+      state_.set_may_lack_gateways(false);
     }
     return names;
   }

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "gateway/export/gateway_state.pb.h"
 #include "sim/scenarios/restore_fixture.h"
 
 namespace steadydisk::sim {
@@ -405,6 +404,10 @@ class UpgradedExportNameTest : public ExportNameTest {
  protected:
   UpgradedExportNameTest() { select_cluster_version(kPreviousVersion); }
 
+  // The ledger takes the proxy's close for the end of its client.
+  void lose_proxied_connection(const std::string& name, size_t gateway_index = 0) {
+    connect_client(name, gateway_index).value()->record_client_end(Volume::ClientEnd::kClosed);
+  }
   void finalize_upgrade() {
     restart_manager();
     ASSERT_EQ(wait_until_healthy(), std::nullopt);
@@ -412,58 +415,33 @@ class UpgradedExportNameTest : public ExportNameTest {
   }
 };
 
-TEST_F(UpgradedExportNameTest, FinalizationMarksNoNameWhoseClientsHaveEnded) {
-  ASSERT_TRUE(can_connect("v"));
-  run_request(kDetachRequest);
+TEST_F(UpgradedExportNameTest, FinalizationMarksEveryNameExceptThoseOfPresentExports) {
+  run_request(kCreateSnapshotRequest);
+  lose_proxied_connection("v@s");
+  run_request("delete_snapshots { snapshot: 's' force: true }");
+  create_and_attach("w", 1);
+  lose_proxied_connection("w", 1);
+  run_request("detach_volumes { names: 'w' force: true }");
+  run_request("delete_volumes { names: 'w' }");
   finalize_upgrade();
-  run_request(kAttachRequest);
   run_request(kCreateSnapshotRequest);
   create_and_attach("w", 1);
   EXPECT_TRUE(can_connect("v"));
+  EXPECT_FALSE(can_connect("v@s"));
+  EXPECT_FALSE(can_connect("w", 1));
+
+  run_request("forget_clients { all_gateways: true }");
+  restart_manager();
   EXPECT_TRUE(can_connect("v@s"));
   EXPECT_TRUE(can_connect("w", 1));
 }
 
-// The client has another process id at its return, as behind a restarted proxy.
-TEST_F(UpgradedExportNameTest, FinalizationMarksTheNamesOfRecordedFormerClients) {
-  run_request(kCreateSnapshotRequest);
-  for (const char* name : {"v", "v@s"}) {
-    ASSERT_TRUE(open_export(name)->register_client({.process_id = 100}));
-  }
-  run_request("delete_snapshots { snapshot: 's' force: true }");
-  run_request(kDetachRequest);
+TEST_F(UpgradedExportNameTest, ConfirmationDoesNotCoverAnExportThatSpansTheFinalization) {
+  lose_proxied_connection("v");
   finalize_upgrade();
-  run_request(kAttachRequest);
-  run_request(kCreateSnapshotRequest);
-  for (const char* name : {"v", "v@s"}) {
-    EXPECT_FALSE(open_export(name)->register_client({.process_id = 200}));
-  }
-}
-
-TEST_F(UpgradedExportNameTest, FormerClientKeepsItsMarkBeyondAnExportThatSpansTheFinalization) {
-  ASSERT_TRUE(open_export("v")->register_client({.process_id = 100}));
-  run_request(kDetachRequest);
-  run_request(kAttachRequest);
-  finalize_upgrade();
-  EXPECT_TRUE(can_connect("v"));
+  run_request("forget_clients { all_gateways: true }");
   attach_again();
   EXPECT_FALSE(can_connect("v"));
-}
-
-TEST_F(UpgradedExportNameTest, FinalizationMarksAllNamesOfAGatewayThatRecordedNoClients) {
-  kill_gateway();
-  SimulatedStateFile& state_file = get_gateway(0).get_state_file();
-  proto::GatewayState state;
-  ASSERT_TRUE(state.ParseFromString(state_file.load().value()));
-  state.clear_clients();
-  state_file.set_contents(state.SerializeAsString());
-  start_gateway();
-  finalize_upgrade();
-  create_and_attach("w", 0);
-  EXPECT_TRUE(can_connect("v"));
-  EXPECT_FALSE(can_connect("w"));
-  run_request("forget_clients { all_gateways: true }");
-  EXPECT_TRUE(can_connect("w"));
 }
 
 }  // namespace
