@@ -1,1 +1,2 @@
 add_subdirectory(nbd)
+add_subdirectory(vhost_user)

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "base/callback.h"
 #include "base/export_token.h"
 #include "base/result.h"
@@ -18,6 +20,10 @@ class ExportLease {
   // `on_end` runs once after has_ended() has become true, never inside this call, and may destroy
   // the handle. It replaces the previous subscription.
   virtual void subscribe_to_end(Callback<> on_end) = 0;
+  // True while the export is the source of a migration.
+  virtual bool is_migrating() const { return false; }
+  // Raises an alarm, because the front end withholds the client's requests. Empty ends it.
+  virtual void set_stall_cause(const std::string& /*cause*/) {}
 
   // Call once, after ChangeSource::hold_base(), for a client that would open the same names again
   // if it lost its connection. Fails with kFailedPrecondition if one is a plain name that a client

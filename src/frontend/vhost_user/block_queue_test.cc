@@ -1,0 +1,198 @@
+#include "frontend/vhost_user/server_fixture.h"
+
+namespace steadydisk::vhost_user {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Completion = DriverQueue::Completion;
+
+constexpr uint32_t kRead = VIRTIO_BLK_T_IN;
+constexpr uint32_t kWrite = VIRTIO_BLK_T_OUT;
+
+class BlockQueueTest : public ServerFixture {
+ protected:
+  // The added request of `client` stops both of its queues, and no other client.
+  void expect_device_stopped(const std::string& cause) {
+    log.str("");
+    publish_requests();
+    EXPECT_THAT(log.str(), HasSubstr(cause));
+    submit_requests(VIRTIO_BLK_T_FLUSH, {0}, /*queue_index=*/1);
+    EXPECT_THAT(list_pending_slots(), IsEmpty());
+    EXPECT_THAT(take_completed_slots(/*queue_index=*/1), IsEmpty());
+    const auto stopped_client = std::exchange(client, start_client());
+    EXPECT_EQ(execute_request({.data = {0, 512}}).status, VIRTIO_BLK_S_OK);
+    EXPECT_THAT(stopped_client->stop_queues().value(), ElementsAre(0, 0));
+    client = start_client();
+  }
+};
+
+TEST_F(BlockQueueTest, ReadsWhatItHasWrittenWithEachRingFeature) {
+  for (const uint64_t disabled : {uint64_t{0}, kIndirectFeature, kEventIndexFeature}) {
+    client = start_client(kDeviceFeatures & ~disabled);
+    for (const uint32_t size : {512, 8192, (1 << 20) + 512}) {
+      const auto input = client->get_memory().bytes.subspan(3, size);
+      std::ranges::generate(input, [index = size + disabled]() mutable {
+        return static_cast<std::byte>(++index % 251);
+      });
+      EXPECT_EQ(execute_request({1, kWrite, 1536, {3, size}}), (Completion{1, 0, 1}));
+      EXPECT_TRUE(std::ranges::equal(input, std::span(volume.bytes).subspan(1536, size)));
+      EXPECT_EQ(execute_request({2, kRead, 1536, {2 << 20, size}}), (Completion{2, 0, size + 1}));
+      EXPECT_TRUE(std::ranges::equal(input, std::span(get_pointer(2 << 20), size)));
+    }
+  }
+}
+
+TEST_F(BlockQueueTest, WritesTheBytesThatTheBufferHadAtSubmission) {
+  std::ranges::fill(get_buffer(0), std::byte{1});
+  submit_requests(kWrite, {0});
+  std::ranges::fill(get_buffer(0), std::byte{2});
+  complete_request(0);
+  EXPECT_EQ(std::ranges::count(volume.bytes, std::byte{1}), 4096);
+}
+
+TEST_F(BlockQueueTest, DiscardAndWriteZeroesZeroExactlyTheirRange) {
+  for (const uint32_t type : {VIRTIO_BLK_T_DISCARD, VIRTIO_BLK_T_WRITE_ZEROES}) {
+    std::ranges::fill(volume.bytes, std::byte{1});
+    virtio_blk_discard_write_zeroes range{.sector = 3, .num_sectors = 20, .flags = 2};
+    const auto zero_range = [&] {
+      std::ranges::copy(get_object_bytes(range), get_pointer(0));
+      return execute_request({.type = type, .data = {0, sizeof(range)}}).status;
+    };
+    EXPECT_EQ(zero_range(), VIRTIO_BLK_S_UNSUPP);
+    range.flags = 0;
+    EXPECT_EQ(zero_range(), VIRTIO_BLK_S_OK);
+    EXPECT_EQ(std::ranges::find(volume.bytes, std::byte{0}) - volume.bytes.begin(), 3 * 512);
+    EXPECT_EQ(std::ranges::count(volume.bytes, std::byte{0}), 20 * 512);
+  }
+}
+
+TEST_F(BlockQueueTest, AnswersRequestsThatNeedNoIo) {
+  EXPECT_EQ(execute_request({.type = VIRTIO_BLK_T_FLUSH}).status, VIRTIO_BLK_S_OK);
+  EXPECT_EQ(execute_request({.type = VIRTIO_BLK_T_GET_ID, .data = {0, 20}}).written_bytes, 21U);
+  EXPECT_STREQ(reinterpret_cast<char*>(get_pointer(0)), "disk");
+  EXPECT_EQ(execute_request({.type = 99}).status, VIRTIO_BLK_S_UNSUPP);
+  for (const auto& [offset, size] : {std::pair<uint64_t, uint32_t>{kDataBytes, 512},
+                                     {kDataBytes - 512, 1024},
+                                     {-512, 1024},
+                                     {0, 100}}) {
+    EXPECT_EQ(execute_request({0, kWrite, offset, {0, size}}).status, VIRTIO_BLK_S_IOERR);
+  }
+}
+
+TEST_F(BlockQueueTest, ReportsUnreadableDataAsAnIoError) {
+  submit_requests(kRead, {0});
+  complete_request(0, make_error(ErrorCode::kCorruption, "no copy is intact"));
+  EXPECT_EQ(client->get_queue().take_completion(), (Completion{0, VIRTIO_BLK_S_IOERR, 1}));
+}
+
+TEST_F(BlockQueueTest, InterruptsOnlyAtTheEventIndex) {
+  take_interrupt();
+  submit_requests(kRead, {0, 1, 2});
+  complete_request(2);
+  EXPECT_TRUE(take_interrupt());
+  complete_request(1);
+  EXPECT_FALSE(take_interrupt());
+  EXPECT_THAT(take_completed_slots(), ElementsAre(2, 1));
+  complete_request(0);
+  EXPECT_TRUE(take_interrupt());
+}
+
+TEST_F(BlockQueueTest, RingIndexesWrap) {
+  for (int round = 0; round < 4400; ++round) {
+    for (uint16_t slot = 0; slot < 15; ++slot) {
+      add_request(VIRTIO_BLK_T_FLUSH, slot);
+    }
+    client->get_queue().publish_requests();
+    loop->stop();
+    loop->run();
+    size_t completed_count = 0;
+    run_until([&] { return (completed_count += take_completed_slots().size()) == 15; });
+  }
+  EXPECT_THAT(client->stop_queues().value(), ElementsAre(4400 * 15 - 65536, 0));
+}
+
+TEST_F(BlockQueueTest, WritesWaitWhileTheClusterIsFull) {
+  const Result<> no_space = make_error(ErrorCode::kNoSpace, "the cluster is full");
+  std::ranges::fill(get_buffer(1), std::byte{1});
+  submit_requests(kWrite, {0, 1, 2, 3});
+  volume.complete_requests(no_space);
+  run_until([&] { return !volume.requests.empty(); });
+  volume.complete_requests(no_space);
+  run_loop();
+  EXPECT_THAT(take_completed_slots(), IsEmpty());
+  EXPECT_THAT(volume.stall_cause, HasSubstr("free space"));
+
+  run_until([&] {
+    volume.complete_requests();
+    return client->get_queue().load_used_index() == 4;
+  });
+  EXPECT_THAT(take_completed_slots(), testing::UnorderedElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(volume.bytes[kBlockBytes], std::byte{1});
+  EXPECT_EQ(volume.stall_cause, "");
+}
+
+TEST_F(BlockQueueTest, QueuesShareTheMemoryLimitOfTheirDeviceInFifoOrder) {
+  restart_server({.max_device_bytes = 3 * kBlockBytes, .reserved_device_bytes = 0});
+  client = start_client();
+  submit_requests(kWrite, {0, 1, 2, 3});
+  submit_requests(kWrite, {4}, /*queue_index=*/1);
+  EXPECT_THAT(list_pending_slots(), ElementsAre(0, 1));
+  complete_request(0);
+  complete_request(0);
+  EXPECT_THAT(list_pending_slots(), ElementsAre(2, 4));
+}
+
+TEST_F(BlockQueueTest, DeviceMakesProgressWhenOthersHoldAllMemory) {
+  restart_server({.max_total_bytes = 1, .reserved_device_bytes = 0});
+  client = start_client();
+  submit_requests(kWrite, {0, 1});
+  const auto first_client = std::exchange(client, start_client());
+  submit_requests(kWrite, {2, 3});
+  EXPECT_THAT(list_pending_slots(), ElementsAre(0, 2));
+}
+
+TEST_F(BlockQueueTest, MalformedChainStopsOnlyItsDevice) {
+  add_request(kWrite, 0)[1].guest_address = UINT64_MAX - 100;
+  expect_device_stopped("is outside guest memory");
+  add_request(kWrite, 0)[1].size_bytes = UINT32_MAX;
+  expect_device_stopped("is outside guest memory");
+  add_request(kWrite, 0)[1].next_index = 0;
+  expect_device_stopped("has a cycle");
+  add_request(kWrite, 0)[1].next_index = 3;
+  expect_device_stopped("index=3 exceeds table_size=3");
+  add_request(kWrite, 0)[1].flags = RingDescriptor::kIndirectFlag;
+  expect_device_stopped("is nested");
+  add_request(kRead, 0)[2].flags = 0;
+  expect_device_stopped("a readable descriptor follows a writable one");
+  add_request(kWrite, 0)[2].size_bytes = 0;
+  expect_device_stopped("lacks its header or status");
+  add_request(kWrite, 0);
+  store_shared<uint16_t>(get_pointer(get_addresses().available_user_address + 4), 16);
+  expect_device_stopped("exceeds queue_size=16");
+  for (int count = 0; count < 17; ++count) {
+    add_request(kWrite, 0);
+  }
+  expect_device_stopped("the available index has moved from 0 to 17");
+}
+
+TEST_F(BlockQueueTest, StoppedDeviceWorksAfterAResetThatAwaitsItsWrites) {
+  submit_requests(kWrite, {1, 1});
+  EXPECT_THAT(log.str(), HasSubstr("head=1 is already in flight"));
+  int wait_count = 0;
+  on_client_wait = [&] {
+    if (++wait_count == 5) {
+      volume.complete_requests();
+    }
+  };
+  EXPECT_THAT(client->stop_queues().value(), Each(0));
+  EXPECT_THAT(list_pending_slots(), IsEmpty());
+  client->reset_device();
+  ASSERT_TRUE(client->start_queues());
+  EXPECT_EQ(execute_request({.data = {0, 512}}).status, VIRTIO_BLK_S_OK);
+}
+
+}  // namespace
+}  // namespace steadydisk::vhost_user

@@ -1,0 +1,39 @@
+#include "frontend/vhost_user/server.h"
+
+namespace steadydisk::vhost_user {
+
+Server::Server(UringEventLoop& loop, VolumeDirectory& directory,
+               std::filesystem::path socket_directory, const QueueScheduler::Limits& limits)
+    : scheduler_(loop, limits),
+      context_{loop, directory, scheduler_, unmap_workers_},
+      sockets_(loop, std::move(socket_directory),
+               [this](const std::string& export_name, FileDescriptor socket) {
+                 accept_connection(export_name, std::move(socket));
+               }) {}
+
+void Server::set_attached(const std::string& export_name, bool is_attached,
+                          const std::shared_ptr<void>& reference) {
+  const std::string volume(get_plain_name(export_name));
+  size_t& attachment_count = attachment_counts_[volume];
+  is_attached ? ++attachment_count : --attachment_count;
+  sockets_.set_listening(export_name, is_attached, reference);
+  sockets_.set_listening(volume, attachment_count > 0, reference);
+  if (attachment_count == 0) {
+    attachment_counts_.erase(volume);
+  }
+}
+
+void Server::accept_connection(const std::string& export_name, FileDescriptor socket) {
+  if (sessions_.count(export_name) >= kMaxConnectionsPerSocket) {
+    context_.connection_warning.log_warning(
+        context_.loop.get_time(),
+        fmt::format("vhost-user export={}: refusing a connection: its socket already has {}",
+                    export_name, kMaxConnectionsPerSocket));
+    return;
+  }
+  const auto entry = sessions_.emplace(export_name, std::nullopt);
+  entry->second.emplace(context_, std::move(socket), export_name,
+                        [this, entry] { sessions_.erase(entry); });
+}
+
+}  // namespace steadydisk::vhost_user

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "frontend/vhost_user/block_queue.h"
+#include "frontend/vhost_user/device_settings.h"
+#include "io/throttled_warning.h"
+
+namespace steadydisk::vhost_user {
+
+// One connection of a front end, which is one virtio-blk device. It serves at most one attachment,
+// also across device resets. A former client's connection stays open and completes nothing,
+// because QEMU would replace a closed one with a connection to a later attachment.
+class Session {
+ public:
+  struct Context {
+    UringEventLoop& loop;
+    VolumeDirectory& directory;
+    QueueScheduler& scheduler;
+    WorkerPool& unmap_workers;
+    ThrottledWarning connection_warning;
+  };
+
+  // `export_name` has a token unless the client has used the plain path. `on_finished` must destroy
+  // the session.
+  Session(Context& context, FileDescriptor socket, std::string export_name, Callback<> on_finished);
+
+ private:
+  Result<> open_export(const std::string& name);
+  void read_messages();
+  Result<> process_message(Message& message);
+  Result<> handle_message(Message& message);
+  Result<> send_config(Message& message);
+  Result<> send_inflight_region(InflightDescription description);
+  void check_inflight_token();
+  void reopen_export(const std::string& name);
+  Result<> update_queues(std::optional<uint32_t> changed_index);
+  Result<> start_queue(uint32_t index, const QueueSettings& settings);
+  // Answers kGetRingBase if its queue is idle.
+  Result<> finish_stop();
+  void handle_queue_failure(const Error& error);
+  void set_halt_cause(std::string cause);
+  void update_alarm();
+  void announce_size();
+  void close_connection(const Error& error);
+  void log_warning(std::string_view text);
+
+  Context& context_;
+  SharedDescriptor socket_;
+  std::string export_name_;
+  Callback<> on_finished_;
+  MessageReader reader_;
+  DeviceSettings settings_;
+  std::optional<uint32_t> stopping_index_;  // No message is read until this queue has stopped.
+  std::optional<uint64_t> reported_size_;
+  bool has_owner_ = false;
+  bool has_started_queue_ = false;
+  bool is_silent_ = false;
+  std::string halt_cause_;  // Empty unless the queues are halted.
+  ThrottledWarning warning_;
+
+  std::unique_ptr<Volume> export_;  // Null for a client that may be a former one.
+  std::optional<BlockQueue::Context> queue_context_;
+  std::map<uint32_t, BlockQueue> queues_;  // The started ones.
+  DescriptorWatch socket_watch_;
+  Timer continuation_timer_;
+  Timer silence_timer_{context_.loop};
+  Timer reopen_timer_{context_.loop};
+};
+
+}  // namespace steadydisk::vhost_user
