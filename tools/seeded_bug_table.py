@@ -264,8 +264,9 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "update->revision != revision_ + update->transaction_count", "false"),
     ],
     "fence_waits_for_state_file": [
-        Edit("gateway/gateway.cc", "announcer_ && exports_->advance_attachments(",
-             "announcer_ && !save_error_ && !is_saving_ && exports_->advance_attachments("),
+        Edit("gateway/control/gateway_controller.cc", "exports_.advance_attachments(",
+             "!state_file_.get_save_error() && !state_file_.is_saving() && "
+             "exports_.advance_attachments("),
     ],
     "leader_never_resigns": [
         Edit("manager/manager.cc", "standby_name == nullptr", "true"),

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "frontend/nbd/ledger/ledger_service.h"
 #include "frontend/nbd/server.h"
 #include "frontend/nbd/start_tls_network.h"
 #include "posix/descriptor.h"
@@ -68,24 +69,24 @@ uint64_t read_start_time(const std::string& process) {
 }
 
 // Fills in what recognizes the clients of earlier processes.
-Result<> describe_process(GatewayOptions& gateway) {
+Result<> describe_process(LedgerOptions& options) {
   struct stat process_namespace {};
   if (stat("/proc/self/ns/pid", &process_namespace) == 0) {
-    gateway.process_namespace_id = process_namespace.st_ino;
+    options.process_namespace_id = process_namespace.st_ino;
   }
-  gateway.start_time = std::max<uint64_t>(read_start_time("self"), 1);
+  options.start_time = std::max<uint64_t>(read_start_time("self"), 1);
   // In a new PID namespace, /proc can still be that of the old one.
   std::error_code error;
   const bool is_proc_valid =
       std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
-  gateway.get_start_time = [is_proc_valid](uint32_t process_id) -> std::optional<uint64_t> {
+  options.get_start_time = [is_proc_valid](uint32_t process_id) -> std::optional<uint64_t> {
     if (!is_process_running(process_id)) {
       return std::nullopt;
     }
     return is_proc_valid ? read_start_time(std::to_string(process_id)) : 0;
   };
   return read_file("/proc/sys/kernel/random/boot_id").map([&](std::string boot_id) {
-    gateway.boot_id = std::move(boot_id);
+    options.boot_id = std::move(boot_id);
   });
 }
 
@@ -128,21 +129,26 @@ Result<> GatewayDaemon::run_daemon() {
   if (nbd_socket.empty()) {
     nbd_socket = data_directory / "nbd.sock";
   }
-  if (Result<> described = describe_process(gateway); !described) {
+  LedgerOptions ledger_options;
+  if (Result<> described = describe_process(ledger_options); !described) {
     return described;
   }
-  gateway.socket_path = std::filesystem::absolute(nbd_socket);
+  gateway.boot_id = ledger_options.boot_id;
+  gateway.socket_path = ledger_options.socket_path = std::filesystem::absolute(nbd_socket);
   const Runtime runtime = (*process)->get_runtime();
   AtomicStateFile state_file((*process)->get_loop(), data_directory / "gateway.state");
   AtomicStateFile client_file((*process)->get_loop(), get_client_file_path(gateway.socket_path),
                               /*is_volatile=*/true);
-  gateway.client_file = &client_file;
+  ledger_options.client_file = &client_file;
+  LedgerService ledger(runtime, std::move(ledger_options));
+  gateway.client_tracker = &ledger;
   const auto service =
       start_gateway(runtime, state_file, gateway, (*process)->make_fatal_error_handler());
   nbd::StartTlsNetwork start_tls_network((*process)->get_transport());
   std::optional<TlsNetwork> tcp_network;
-  const auto server = NbdServer::start_server(runtime.loop, (*process)->get_transport(), *service,
-                                              get_nbd_socket_address(nbd_socket));
+  const auto server =
+      NbdServer::start_server(runtime.loop, (*process)->get_transport(), *service,
+                              get_nbd_socket_address(nbd_socket), NbdLimits(), &ledger);
   if (!server) {
     return tl::unexpected(server.error());
   }

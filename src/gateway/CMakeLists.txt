@@ -1,4 +1,5 @@
 add_subdirectory(metrics)
 add_subdirectory(group)
 add_subdirectory(export)
-add_component(gateway DEPENDS steadydisk_gateway_export TEST_DEPENDS steadydisk_simio)
+add_subdirectory(control)
+add_component(gateway DEPENDS steadydisk_gateway_control TEST_DEPENDS steadydisk_simio)

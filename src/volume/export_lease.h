@@ -1,12 +1,24 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/callback.h"
 #include "base/export_token.h"
 #include "base/result.h"
 
 namespace steadydisk {
+
+// A connection's use of its export, or of a snapshot that it holds as a base.
+struct ExportUse {
+  std::string plain_name;
+  ExportToken token = 0;
+  bool has_plain_name = false;  // The client has omitted the token.
+  uint64_t volume_id = 0;
+  uint64_t grant = 0;           // Zero for a snapshot.
+  uint64_t snapshot_epoch = 0;  // Zero for an attachment.
+};
 
 // One connection's use of one attachment or snapshot. While it exists, ending the export needs
 // --force. It never refers to a later export of the same name.
@@ -15,6 +27,8 @@ class ExportLease {
   virtual ~ExportLease() = default;
 
   virtual ExportToken get_token() const = 0;
+  // The export's own is the first.
+  virtual std::vector<ExportUse> list_uses() const { return {}; }
   // True once every request fails: the export was detached, fenced or deleted.
   virtual bool has_ended() const = 0;
   // `on_end` runs once after has_ended() has become true, never inside this call, and may destroy
@@ -29,6 +43,8 @@ class ExportLease {
   // if it lost its connection. Fails with kFailedPrecondition if one is a plain name that a client
   // of an earlier export may use, and the handle must then be destroyed.
   virtual Result<> admit_client() = 0;
+  // Replaces admit_client() for a client that is known to have used these very exports.
+  virtual void readmit_client() {}
   // The admitted client will not reconnect. Without this call, destroying the handle makes the
   // gateway refuse its plain names for later exports.
   virtual void record_clean_end() = 0;

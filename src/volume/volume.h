@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "base/client_address.h"
 #include "volume/block_device.h"
 #include "volume/change_source.h"
 #include "volume/export_lease.h"
@@ -16,16 +15,7 @@
 namespace steadydisk {
 
 // One client connection's handle on a volume or snapshot.
-class Volume : public BlockDevice, public ChangeSource, public ExportLease {
- public:
-  // For NBD, instead of admit_client(). It also fails if the client ledger refuses the client.
-  virtual Result<> register_client(const ClientAddress& /*address*/) { return admit_client(); }
-  // Call after register_client(), and answer the client only once it returns true: a successor of
-  // this process then knows the client. After false, repeat the call from `on_progress`.
-  virtual bool poll_client_saved(Callback<> /*on_progress*/) { return true; }
-  // The client has closed its socket without a clean end, as a proxy also does.
-  virtual void record_client_close() {}
-};
+class Volume : public BlockDevice, public ChangeSource, public ExportLease {};
 
 class VolumeDirectory {
  public:
@@ -42,10 +32,6 @@ class VolumeDirectory {
   // Reports the present attachments, standbys included, and then each change, until the result is
   // destroyed. `on_change` runs from the event loop, so a later change may have happened already.
   virtual std::shared_ptr<void> subscribe_to_attachments(AttachmentHandler on_change) = 0;
-  // Admits the former clients of the export, and of a volume's snapshots. Fails with kNotFound.
-  virtual Result<> forget_clients(const std::string& name) {
-    return open_volume(name).map([](const auto&) {});
-  }
 };
 
 }  // namespace steadydisk

@@ -1,5 +1,6 @@
 #include "frontend/nbd/handshake.h"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -17,8 +18,8 @@ constexpr std::array<std::byte, 124> kExportNamePadding{};
 
 }  // namespace
 
-Handshake::Handshake(Connection& connection, VolumeDirectory& directory)
-    : connection_(connection), directory_(directory) {
+Handshake::Handshake(Connection& connection, VolumeDirectory& directory, ClientRegistry* registry)
+    : connection_(connection), directory_(directory), registry_(registry) {
   if (connection_.get_peer_identity() == nullptr) {
     connection_.send(Packet(kGreetingMagic, kOptionMagic, kHandshakeFlags).get_bytes());
   }
@@ -103,7 +104,7 @@ Result<Handshake::Progress> Handshake::handle_export_name(std::string_view name)
 }
 
 bool Handshake::try_send_last_replies(Callback<> on_progress) {
-  if (!export_.volume->poll_client_saved(std::move(on_progress))) {
+  if (export_.registration && !export_.registration->poll_client_saved(std::move(on_progress))) {
     return false;
   }
   connection_.send(last_replies_.get_bytes());
@@ -115,11 +116,25 @@ void Handshake::handle_forget_clients(std::string_view name) {
   if (connection_.get_peer_identity() != nullptr) {
     send_error(Option::kForgetClients, OptionReply::kUnsupported,
                "clients are forgotten only through the Unix socket");
-  } else if (const Result<> result = directory_.forget_clients(std::string(name)); !result) {
+  } else if (const Result<> result = forget_clients(std::string(name)); !result) {
     send_error(Option::kForgetClients, OptionReply::kUnknownExport, result.error().message);
   } else {
     send_reply(Option::kForgetClients, OptionReply::kAck);
   }
+}
+
+Result<> Handshake::forget_clients(const std::string& name) {
+  return directory_.open_volume(name).and_then([&](const auto&) -> Result<> {
+    if (registry_ != nullptr) {
+      registry_->forget_clients(name);
+    }
+    if (std::ranges::count(directory_.list_names(), name) == 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the catalog marks the name {}; use `volume attach --forget-clients`",
+                        name);
+    }
+    return {};
+  });
 }
 
 void Handshake::handle_list() {
@@ -232,9 +247,14 @@ Result<> Handshake::select_export(std::string_view name, std::unique_ptr<Volume>
   if (context_export_name_ == name) {
     select_contexts(selected, selected_contexts_);
   }
-  return selected.volume->register_client(connection_.get_client_address()).map([&] {
-    export_ = std::move(selected);
-  });
+  const Result<> admission =
+      registry_ == nullptr
+          ? selected.volume->admit_client()
+          : registry_->register_client(*selected.volume, connection_.get_client_address())
+                .map([&](std::unique_ptr<ClientRegistration> registration) {
+                  selected.registration = std::move(registration);
+                });
+  return admission.map([&] { export_ = std::move(selected); });
 }
 
 uint16_t Handshake::get_export_flags(const Volume& volume) const {

@@ -25,14 +25,15 @@ class Handshake {
 
   // Sends the greeting, unless the connection has TLS: StartTlsNetwork has then exchanged the
   // greeting and the client flags.
-  Handshake(Connection& connection, VolumeDirectory& directory);
+  Handshake(Connection& connection, VolumeDirectory& directory, ClientRegistry* registry);
 
   Result<> handle_client_flags(uint32_t flags);
   Result<Progress> handle_option(Option option, std::span<const std::byte> payload);
   // For an option above kMaxOptionSize, whose payload the caller has discarded.
   Result<Progress> reject_oversized_option(Option option, uint32_t size);
 
-  // Call after kComplete. Sends the last replies and returns true, or as Volume::poll_client_saved.
+  // Call after kComplete. Sends the last replies and returns true, or as
+  // ClientRegistration::poll_client_saved.
   bool try_send_last_replies(Callback<> on_progress);
   // Call once, after that.
   Export take_export() { return std::move(export_); }
@@ -41,6 +42,7 @@ class Handshake {
   Result<Progress> handle_export_name(std::string_view name);
   void handle_list();
   void handle_forget_clients(std::string_view name);
+  Result<> forget_clients(const std::string& name);
   Progress handle_info(Option option, PacketReader reader);
   void handle_meta_context(Option option, PacketReader reader);
 
@@ -54,6 +56,7 @@ class Handshake {
 
   Connection& connection_;
   VolumeDirectory& directory_;
+  ClientRegistry* registry_;
   bool omits_padding_ = false;
   // The selection holds only for the export that it named.
   std::string context_export_name_;

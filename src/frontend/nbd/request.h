@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "frontend/nbd/client_registry.h"
 #include "frontend/nbd/protocol.h"
 #include "volume/request_validation.h"
 #include "volume/volume.h"
@@ -23,6 +24,7 @@ struct Export {
   std::vector<std::string> contexts;  // The selected metadata contexts. Their ids count from 1.
   DeviceGeometry geometry;            // As announced. NBD cannot announce a resize.
   bool is_background = false;
+  std::unique_ptr<ClientRegistration> registration;  // Null without a ClientRegistry.
 };
 
 struct Request {

@@ -20,10 +20,15 @@ constexpr Duration kPredecessorPollInterval = 10ms;
 
 class Server final : public NbdServer {
  public:
-  Server(EventLoop& loop, VolumeDirectory& directory, const NbdLimits& limits)
+  Server(EventLoop& loop, VolumeDirectory& directory, const NbdLimits& limits,
+         ClientRegistry* registry)
       : limits_(limits),
         budget_(loop, limits_.memory, [this] { close_stalled_sessions(); }),
-        context_{.loop = loop, .directory = directory, .budget = budget_, .limits = limits_} {}
+        context_{.loop = loop,
+                 .directory = directory,
+                 .budget = budget_,
+                 .limits = limits_,
+                 .registry = registry} {}
 
   Result<> add_listener(Network& network, const std::string& address) override {
     return network
@@ -169,8 +174,9 @@ class Server final : public NbdServer {
 Result<std::unique_ptr<NbdServer>> NbdServer::start_server(EventLoop& loop, Network& network,
                                                            VolumeDirectory& directory,
                                                            const std::string& address,
-                                                           const NbdLimits& limits) {
-  auto server = std::make_unique<nbd::Server>(loop, directory, limits);
+                                                           const NbdLimits& limits,
+                                                           nbd::ClientRegistry* registry) {
+  auto server = std::make_unique<nbd::Server>(loop, directory, limits, registry);
   if (auto result = server->add_listener(network, address); !result) {
     return tl::unexpected(std::move(result.error()));
   }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "frontend/nbd/client_registry.h"
 #include "frontend/nbd/nbd_limits.h"
 #include "io/event_loop.h"
 #include "io/network.h"
@@ -16,11 +17,13 @@ namespace steadydisk {
 // Use it on the thread of `loop`. Destroying it closes the listeners and every connection.
 class NbdServer {
  public:
-  // `loop`, `network` and `directory` must outlive the server. `address` is as in Network.
+  // `loop`, `network`, `directory` and `registry` must outlive the server. `address` is as in
+  // Network.
   static Result<std::unique_ptr<NbdServer>> start_server(EventLoop& loop, Network& network,
                                                          VolumeDirectory& directory,
                                                          const std::string& address,
-                                                         const NbdLimits& limits = {});
+                                                         const NbdLimits& limits = {},
+                                                         nbd::ClientRegistry* registry = nullptr);
   virtual ~NbdServer() = default;
 
   // Serves another address, with the same limits. `network` must outlive the server.

@@ -58,7 +58,7 @@ Session::Session(const Context& context, std::unique_ptr<Connection> connection,
   connection_->start({.on_data = [this](std::span<const std::byte> bytes) { handle_data(bytes); },
                       .on_close = [this](const Error&) { handle_close(); },
                       .on_drain = [this] { handle_drain(); }});
-  handshake_ = std::make_unique<Handshake>(*connection_, context.directory);
+  handshake_ = std::make_unique<Handshake>(*connection_, context.directory, context.registry);
   handshake_timer_.start(context.limits.handshake_timeout, [this] {
     fail_connection(state_ == State::kClientSave
                         ? "neither a file nor a manager has recorded the new client"
@@ -74,8 +74,10 @@ Session::Session(const Context& context, std::unique_ptr<Connection> connection,
 Session::~Session() {
   if (export_.volume && state_ == State::kDisconnecting) {
     export_.volume->record_clean_end();
-  } else if (export_.volume && !is_remote() && is_abandoned()) {
-    export_.volume->record_client_close();
+  }
+  if (export_.registration &&
+      (state_ == State::kDisconnecting || (!is_remote() && is_abandoned()))) {
+    export_.registration->record_client_end();
   }
 }
 
@@ -399,6 +401,9 @@ void Session::execute_request() {
 
   if (handlers_.on_first_mutation && is_mutation(request_)) {
     std::exchange(handlers_.on_first_mutation, nullptr)();
+  }
+  if (export_.registration) {
+    export_.registration->record_request(is_mutation(request_));
   }
   ++executing_count_;
   const auto on_mutated = [this, request = request_](Result<> result) {

@@ -30,6 +30,7 @@ class Session {
     VolumeDirectory& directory;
     MemoryBudget& budget;
     const NbdLimits& limits;
+    ClientRegistry* registry = nullptr;
   };
   struct Handlers {
     // Called before the first request is read. Must not destroy this session.

@@ -28,7 +28,6 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
  public:
   ExportHandle(std::shared_ptr<VolumeSession> session, const ExportHandleOptions& options)
       : session_(std::move(session)),
-        clients_(options.clients),
         plain_names_(options.plain_names),
         token_(options.token),
         has_plain_name_(options.has_plain_name),
@@ -44,11 +43,8 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
       session_->context_.open_snapshots.erase(snapshot);
       session_->context_.on_change();
     }
-    for (const ClientLedger::RecordPointer& record : client_records_) {
-      clients_.remove_connection(record, has_client_ended_ || is_client_unanswered_);
-    }
     for (const PlainNameTable::UsagePointer& usage : plain_name_usages_) {
-      PlainNameTable::remove_connection(*usage, has_ended_cleanly_ || is_client_unanswered_);
+      PlainNameTable::remove_connection(*usage, has_ended_cleanly_);
       session_->context_.on_change();
     }
   }
@@ -61,40 +57,49 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
       handle_end();
     }
   }
+  std::vector<ExportUse> list_uses() const override {
+    const proto::VolumeAssignment& header = session_->assignment_->header;
+    std::vector<ExportUse> uses = {
+        {.plain_name = session_->name_,
+         .token = token_,
+         .has_plain_name = has_plain_name_,
+         .volume_id = header.volume_id(),
+         .grant = session_->is_snapshot() ? 0 : session_->attachment_->get_grant().number,
+         .snapshot_epoch = session_->snapshot_epoch_}};
+    for (const auto& [base_name, snapshot] : held_snapshots_) {
+      // A base that was deleted during the handshake has no epoch.
+      if (const SnapshotEpoch epoch = snapshot->second; epoch != 0 && !base_name.empty()) {
+        uses.push_back(
+            {.plain_name = fmt::format("{}@{}", header.name(), get_plain_name(base_name)),
+             .token = compute_snapshot_token(
+                 {session_->context_.pool.get_cluster_id(), header.volume_id()}, epoch),
+             .has_plain_name = is_plain_name(base_name),
+             .volume_id = header.volume_id(),
+             .snapshot_epoch = epoch});
+      }
+    }
+    return uses;
+  }
   Result<> admit_client() override {
-    const std::vector<ExportUse> uses = list_uses({});
-    for (const ExportUse& use : uses) {
+    for (const ExportUse& use : list_uses()) {
       if (use.has_plain_name && has_export_tokens(session_->context_)) {
-        if (Result<> allowed = plain_names_.check_plain_name({use.client.export_name(), use.token});
+        if (Result<> allowed = plain_names_.check_plain_name({use.plain_name, use.token});
             !allowed) {
           return allowed;
         }
       }
     }
-    add_plain_name_usages(uses);
+    readmit_client();
     return {};
   }
-  void record_clean_end() override { has_client_ended_ = has_ended_cleanly_ = true; }
-
-  Result<> register_client(const ClientAddress& address) override {
-    const std::vector<ExportUse> uses = list_uses(address);
-    for (const ExportUse& use : uses) {
-      if (Result<> allowed = check_use(use); !allowed) {
-        return allowed;
+  void readmit_client() override {
+    for (const ExportUse& use : list_uses()) {
+      if (auto usage = use.has_plain_name ? plain_names_.add_connection(use.token) : nullptr) {
+        plain_name_usages_.push_back(std::move(usage));
       }
     }
-    for (const ExportUse& use : uses) {
-      client_records_.push_back(clients_.add_connection(use.client));
-    }
-    add_plain_name_usages(uses);
-    return {};
   }
-  bool poll_client_saved(Callback<> on_progress) override {
-    is_client_unanswered_ =
-        !clients_.poll_saved(client_records_, lifetime_.bind(std::move(on_progress)));
-    return !is_client_unanswered_;
-  }
-  void record_client_close() override { has_client_ended_ = true; }
+  void record_clean_end() override { has_ended_cleanly_ = true; }
 
   uint64_t get_size() const override { return session_->size_; }
   bool is_read_only() const override { return session_->is_snapshot(); }
@@ -141,63 +146,6 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
 
  private:
   using Kind = ReadRequest::Kind;
-
-  // Of the export, or of the base of a dirty bitmap.
-  struct ExportUse {
-    proto::ExportClient client;
-    ExportToken token = 0;
-    bool has_plain_name = false;
-  };
-
-  // The export's use is the first.
-  std::vector<ExportUse> list_uses(const ClientAddress& address) const {
-    const proto::VolumeAssignment& header = session_->assignment_->header;
-    proto::ExportClient client;
-    client.set_export_name(session_->name_);
-    client.set_volume_id(header.volume_id());
-    client.set_snapshot_epoch(session_->snapshot_epoch_);
-    client.set_process_id(address.process_id);
-    client.set_process_inode(address.process_inode);
-    client.set_host(address.host);
-    client.set_max_start_time(
-        address.process_id == 0 ? 0 : clients_.get_start_time(address.process_id).value_or(0));
-    client.set_is_advisory(has_export_tokens(session_->context_));
-    std::vector<ExportUse> uses = {{client, token_, has_plain_name_}};
-    if (!session_->is_snapshot()) {
-      uses.front().client.set_grant(session_->attachment_->get_grant().number);
-    }
-    for (const auto& [base_name, snapshot] : held_snapshots_) {
-      // A base that was deleted during the handshake has no epoch.
-      if (const SnapshotEpoch epoch = snapshot->second; epoch != 0 && !base_name.empty()) {
-        client.set_export_name(fmt::format("{}@{}", header.name(), get_plain_name(base_name)));
-        client.set_snapshot_epoch(epoch);
-        uses.push_back({client,
-                        compute_snapshot_token(
-                            {session_->context_.pool.get_cluster_id(), header.volume_id()}, epoch),
-                        is_plain_name(base_name)});
-      }
-    }
-    return uses;
-  }
-  void add_plain_name_usages(const std::vector<ExportUse>& uses) {
-    for (const ExportUse& use : uses) {
-      if (auto usage = use.has_plain_name ? plain_names_.add_connection(use.token) : nullptr) {
-        plain_name_usages_.push_back(std::move(usage));
-      }
-    }
-  }
-  Result<> check_use(const ExportUse& use) {
-    if (!use.has_plain_name) {
-      return {};
-    }
-    if (use.client.is_advisory() && !clients_.was_client_admitted(use.client)) {
-      if (Result<> allowed = plain_names_.check_plain_name({use.client.export_name(), use.token});
-          !allowed) {
-        return allowed;
-      }
-    }
-    return clients_.check_client(use.client);
-  }
 
   bool is_base(const proto::SnapshotExport& snapshot) const {
     return !session_->is_snapshot() || snapshot.epoch() < session_->snapshot_epoch_;
@@ -292,14 +240,6 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
     request.end_offset = request.answered_end_offset = offset + size;
     request.is_at_volume_end = offset + size == session_->assignment_->header.size_bytes();
     request.times = {options.arrival_time.value_or(now), now};
-    if (request.is_write() && !client_records_.empty()) {
-      clients_.record_reconnection(*client_records_.front());
-      if (!std::exchange(has_written_, true)) {
-        clients_.record_successor(*client_records_.front());
-      }
-    } else if (!client_records_.empty()) {
-      clients_.record_read(*client_records_.front());
-    }
     if (session_->context_.checks_snapshot_names && !request.error &&
         (session_->is_snapshot() || request.base_epoch != 0)) {
       name_checker_.submit_request(std::move(request));
@@ -309,16 +249,11 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   }
 
   std::shared_ptr<VolumeSession> session_;
-  ClientLedger& clients_;
   PlainNameTable& plain_names_;
   ExportToken token_;
   bool has_plain_name_;
   std::vector<PlainNameTable::UsagePointer> plain_name_usages_;
   bool has_ended_cleanly_ = false;
-  std::vector<ClientLedger::RecordPointer> client_records_;  // The export's is the first.
-  bool has_client_ended_ = false;
-  bool is_client_unanswered_ = false;
-  bool has_written_ = false;
   NameChecker name_checker_{session_->context_, *session_->assignment_, session_->requests_};
   std::list<Lease*>::iterator lease_;
   Callback<> on_resize_;

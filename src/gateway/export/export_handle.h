@@ -2,17 +2,14 @@
 
 #include <memory>
 
-#include "gateway/export/client_ledger.h"
 #include "gateway/export/plain_name_table.h"
 #include "gateway/export/volume_session.h"
 
 namespace steadydisk {
 
 struct ExportHandleOptions {
-  // These two must outlive the handle.
-  ClientLedger& clients;
-  PlainNameTable& plain_names;
-  ExportToken token = 0;  // Of the export.
+  PlainNameTable& plain_names;  // It must outlive the handle.
+  ExportToken token = 0;        // Of the export.
   bool has_plain_name = false;
 };
 

@@ -35,13 +35,7 @@ void ExportTable::Entry::visit_sessions(absl::FunctionRef<void(VolumeSession&)> 
 }
 
 bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
-  // It runs twice, because the update can both end an export and renew that of a snapshot.
-  const auto forget_clients = [&] {
-    for (const std::string& name : update.forgotten_client_names()) {
-      clients_.forget_ended_clients(name);
-    }
-  };
-  forget_clients();
+  clients_.begin_update(update);
   plain_names_.begin_update(update);
   for (const proto::GroupChange& change : update.group_changes()) {
     set_group(get_entry(change.volume_id()), change.is_origin(), change.index(), change.placement(),
@@ -70,10 +64,7 @@ bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
   for (const proto::VolumeAssignment& received : update.volumes()) {
     has_header_changed |= assign_volume(received);
   }
-  if (update.is_full()) {
-    clients_.end_unassigned_exports([this](uint64_t id) { return entries_.contains(id); });
-  }
-  forget_clients();
+  clients_.finish_update(update, [this](uint64_t id) { return entries_.contains(id); });
   has_header_changed |= plain_names_.finish_update(update);
   while (!context_.name_checks.empty() &&
          context_.name_checks.begin()->first <= update.name_check_id()) {
@@ -204,7 +195,7 @@ void ExportTable::drop_session(uint64_t volume_id, Entry& entry) {
   const std::shared_ptr<VolumeSession> session = std::exchange(entry.session, nullptr);
   session->end_session({ErrorCode::kFenced, "the volume was detached from this gateway"});
   on_attachment(volume_id, std::nullopt);
-  clients_.end_session_clients(volume_id, session->get_attachment().get_assigned_grant().number);
+  clients_.handle_session_end(volume_id, session->get_attachment().get_assigned_grant().number);
   if (entry.get_header().grant() != 0) {
     displaced_grants_[volume_id] = entry.get_header().grant();
   }
@@ -353,10 +344,8 @@ void ExportTable::use_grant_if_ready(Entry& entry, uint64_t min_restart_count) {
   VolumeSession& session = *entry.session;
   const Attachment& attachment = session.get_attachment();
   if (attachment.get_state() == State::kServing) {
-    // The manager's copy of the clients can arrive after the opening.
-    clients_.end_session_clients(entry.get_header().volume_id(),
-                                 std::max<uint64_t>(session.get_handover_grant(), 1) - 1);
-    clients_.renew_clients(entry.get_header().volume_id(), attachment.get_grant().number);
+    clients_.handle_serving(entry.get_header().volume_id(), attachment.get_grant().number,
+                            session.get_handover_grant());
   }
   const Attachment::Grant grant =
       attachment.is_renewal_due() ? attachment.get_assigned_grant() : attachment.get_grant();
@@ -453,8 +442,7 @@ Result<std::unique_ptr<Volume>> ExportTable::open_session(std::shared_ptr<Volume
                       "attachment or snapshot has ended",
                       name);
   }
-  return open_export_handle(std::move(session),
-                            {clients_, plain_names_, token, is_plain_name(name)});
+  return open_export_handle(std::move(session), {plain_names_, token, is_plain_name(name)});
 }
 
 Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name) {
@@ -532,9 +520,7 @@ proto::GatewayHeartbeat ExportTable::detect_faults() {
       fault.set_cause(found->cause);
     }
   }
-  if (const std::optional<std::string> alarm = clients_.describe_exhaustion()) {
-    add_alarm(report, proto::Alarm::CLIENT_LEDGER_FULL, /*volume_id=*/0, *alarm);
-  }
+  clients_.add_alarms(report);
   return report;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "discovery/group_search.h"
+#include "gateway/export/client_tracker.h"
 #include "gateway/export/export_handle.h"
 
 namespace steadydisk {
@@ -21,15 +22,13 @@ class ExportTable {
   };
 
   // `context.on_change` must lead to a call of advance_attachments().
-  explicit ExportTable(
-      GatewayContext& context, Callback<> on_client_change = [] {})
-      : context_(context), clients_(std::move(on_client_change)) {}
+  explicit ExportTable(GatewayContext& context, ClientTracker& clients = get_null_client_tracker())
+      : context_(context), clients_(clients) {}
 
   // As AttachmentPublisher::set_attachment().
   std::function<void(uint64_t volume_id, const std::optional<NamedExport>&)> on_attachment =
       [](uint64_t, const std::optional<NamedExport>&) {};
 
-  ClientLedger& get_clients() { return clients_; }
   const proto::ExportMarks& get_marks() const { return plain_names_.get_marks(); }
 
   // Returns false if only groups have changed.
@@ -110,7 +109,7 @@ class ExportTable {
   void use_grant_if_ready(Entry& entry, uint64_t min_restart_count);
 
   GatewayContext& context_;
-  ClientLedger clients_;
+  ClientTracker& clients_;
   PlainNameTable plain_names_{context_.pool.get_cluster_id()};
   std::map<uint64_t, Entry> entries_;  // By volume_id.
   // Includes every volume whose attachment has a transition to make, so that the work of an update

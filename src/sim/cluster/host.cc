@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/rare_path.h"
+#include "frontend/nbd/ledger/ledger_service.h"
 #include "sched/paced_scheduler.h"
 #include "simio/read_error_device.h"
 
@@ -138,13 +139,16 @@ void GatewayHost::create_daemon() {
   // A client's process id is also its start time, so those above this value follow every gateway.
   constexpr uint64_t kStartTime = 150;
   get_process().set_identity({PeerRole::kGateway, get_name()});
+  auto ledger = std::make_unique<LedgerService>(
+      get_runtime(),
+      LedgerOptions{.start_time = kStartTime, .get_start_time = [](uint32_t id) { return id; }});
   gateway_ = start_gateway(get_runtime(), state_file_,
                            GatewayOptions{.name = get_name(),
                                           .manager_addresses = get_environment().manager_addresses,
                                           .location = get_location(),
-                                          .start_time = kStartTime,
-                                          .get_start_time = [](uint32_t id) { return id; }},
+                                          .client_tracker = ledger.get()},
                            make_fatal_error_handler());
+  client_registry_ = std::move(ledger);
 }
 
 void GatewayHost::destroy_daemon(CrashKind) {
@@ -152,6 +156,7 @@ void GatewayHost::destroy_daemon(CrashKind) {
     on_crash();
   }
   gateway_.reset();
+  client_registry_.reset();
 }
 
 bool GatewayHost::repair_host(const Error&) {

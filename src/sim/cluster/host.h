@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "frontend/nbd/client_registry.h"
 #include "gateway/gateway.h"
 #include "io/profiled_network.h"
 #include "manager/manager.h"
@@ -114,6 +115,8 @@ class GatewayHost final : public Host {
   SimulatedStateFile& get_state_file() { return state_file_; }
   // Null unless the daemon is running.
   Gateway* get_gateway() { return gateway_.get(); }
+  // Null unless the daemon is running.
+  nbd::ClientRegistry* get_client_registry() { return client_registry_.get(); }
   // `on_crash` runs just before the gateway is destroyed, and must close its handles.
   void add_crash_handler(Callback<> on_crash) { crash_handlers_.push_back(std::move(on_crash)); }
 
@@ -123,6 +126,7 @@ class GatewayHost final : public Host {
   bool repair_host(const Error& error) override;
 
   SimulatedStateFile state_file_{get_process()};
+  std::unique_ptr<nbd::ClientRegistry> client_registry_;
   std::unique_ptr<Gateway> gateway_;
   std::vector<Callback<>> crash_handlers_;
 };

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "sim/scenarios/registered_volume.h"
 #include "sim/scenarios/restore_evidence_fixture.h"
 
 namespace steadydisk::sim {
@@ -104,9 +105,9 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
     Result<std::unique_ptr<Volume>> handle = get_gateway(0).get_gateway()->open_volume(export_name);
     ASSERT_TRUE(handle) << handle.error().message;
     volume = std::move(*handle);
-    const Result<> registered = volume->register_client({.host = "guest"});
+    const Result<> registered = register_client(get_gateway(0), volume, {.host = "guest"});
     ASSERT_TRUE(registered) << registered.error().message;
-    ASSERT_TRUE(world.run_until([&] { return volume->poll_client_saved([] {}); }, 1s));
+    ASSERT_TRUE(world.run_until([&] { return poll_client_saved(*volume, [] {}); }, 1s));
     EXPECT_TRUE(write_block(0)) << export_name;
     volume.reset();
   }
@@ -221,11 +222,11 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
 
   void start_block_write(Guest& guest) {
     auto handle = guest.gateway->get_gateway()->open_volume(guest.export_name);
-    if (!handle || !(*handle)->register_client({.host = guest.host})) {
+    if (!handle || !register_client(*guest.gateway, *handle, {.host = guest.host})) {
       return;
     }
     // The NBD server answers the handshake only then.
-    if (!world.run_until([&] { return (*handle)->poll_client_saved([] {}); }, 1s)) {
+    if (!world.run_until([&] { return poll_client_saved(**handle, [] {}); }, 1s)) {
       return;
     }
     if (random_.draw_chance(0.2)) {

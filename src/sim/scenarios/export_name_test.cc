@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "sim/scenarios/registered_volume.h"
 #include "sim/scenarios/restore_fixture.h"
 
 namespace steadydisk::sim {
@@ -37,9 +38,8 @@ class ExportNameTest : public RestoreFixture {
           if (!base_name.empty()) {
             handle->hold_base(base_name);
           }
-          return handle->register_client({.host = "192.0.2.1"}).map([&] {
-            return std::move(handle);
-          });
+          return register_client(get_gateway(gateway_index), handle, {.host = "192.0.2.1"})
+              .map([&] { return std::move(handle); });
         });
   }
   // The connection ends cleanly.
@@ -263,7 +263,7 @@ TEST_F(ExportNameTest, ReaderThatNothingHasRecordedIsRefused) {
   run_request(kCreateSnapshotRequest);
   cluster.get_managers().front()->crash(CrashKind::kKill);
   get_gateway(0).get_state_file().get_options().save_error_probability = 1;
-  EXPECT_TRUE(connect_client("v@s").value()->poll_client_saved([] {}));
+  EXPECT_TRUE(poll_client_saved(*connect_client("v@s").value(), [] {}));
   kill_gateway();
   cluster.get_managers().front()->start();
   get_gateway(0).get_state_file().set_contents("");
@@ -406,7 +406,9 @@ class UpgradedExportNameTest : public ExportNameTest {
 
   // The ledger takes the proxy's close for the end of its client.
   void lose_proxied_connection(const std::string& name, size_t gateway_index = 0) {
-    connect_client(name, gateway_index).value()->record_client_end(Volume::ClientEnd::kClosed);
+    dynamic_cast<RegisteredVolume&>(*connect_client(name, gateway_index).value())
+        .get_registration()
+        .record_client_end();
   }
   void finalize_upgrade() {
     restart_manager();

@@ -2,6 +2,7 @@
 
 #include "gateway/export/gateway_state.pb.h"
 #include "sim/scenarios/cluster_fixture.h"
+#include "sim/scenarios/registered_volume.h"
 #include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
@@ -33,7 +34,7 @@ class FormerClientTest : public ClusterFixture {
     if (!base_name.empty()) {
       handle->hold_base(base_name);
     }
-    return handle->register_client({process_id}) ? std::move(handle) : nullptr;
+    return register_client(get_gateway(0), handle, {process_id}) ? std::move(handle) : nullptr;
   }
   // Opens the export and closes it in order.
   bool can_connect(uint32_t process_id, const std::string& name = "v") {
@@ -389,10 +390,10 @@ TEST_F(FormerClientTest, LostStateFileRefusesNoClientOfAVolumeThatHasReturned) {
 
 TEST_F(FormerClientTest, WriterOfAnotherHostIsNotTakenForAReconnection) {
   volume = open_export("v");
-  ASSERT_TRUE(volume->register_client({.host = "192.0.2.1"}));
+  ASSERT_TRUE(register_client(get_gateway(0), volume, {.host = "192.0.2.1"}));
   volume = nullptr;
   volume = open_export("v");
-  ASSERT_TRUE(volume->register_client({.host = "192.0.2.2"}));
+  ASSERT_TRUE(register_client(get_gateway(0), volume, {.host = "192.0.2.2"}));
   ASSERT_TRUE(write_chunk(0, 2));
   volume->record_clean_end();
   volume.reset();
@@ -466,7 +467,7 @@ TEST_F(FormerClientTest, OpenReaderDoesNotAdmitTheDisconnectedClientOfItsProcess
 TEST_F(FormerClientTest, TcpClientThatReconnectsReadsAndEndsIsNoUser) {
   const auto connect_tcp_client = [this] {
     volume = open_export("v");
-    ASSERT_TRUE(volume->register_client({.host = "192.0.2.1"}));
+    ASSERT_TRUE(register_client(get_gateway(0), volume, {.host = "192.0.2.1"}));
   };
   connect_tcp_client();
   kill_gateway();
@@ -513,13 +514,13 @@ TEST_F(FormerClientTest, NewClientWaitsUntilTheStateFileOrTheCatalogHasIt) {
   state_file.get_options().save_error_probability = 1;
   cluster.get_managers().front()->crash(CrashKind::kKill);
   volume = open_export("v");
-  ASSERT_TRUE(volume->register_client({.host = "192.0.2.1"}));
+  ASSERT_TRUE(register_client(get_gateway(0), volume, {.host = "192.0.2.1"}));
   world.run_for(5s);
-  EXPECT_FALSE(volume->poll_client_saved([] {}));
+  EXPECT_FALSE(poll_client_saved(*volume, [] {}));
 
   cluster.get_managers().front()->start();
   bool is_saved = false;
-  std::function<void()> poll_client = [&] { is_saved = volume->poll_client_saved(poll_client); };
+  std::function<void()> poll_client = [&] { is_saved = poll_client_saved(*volume, poll_client); };
   poll_client();
   ASSERT_TRUE(world.run_until([&] { return is_saved; }));
   volume.reset();
@@ -535,11 +536,12 @@ TEST_F(FormerClientTest, ManagerConfirmsNoCopyThatTheCatalogTruncates) {
   std::vector<std::unique_ptr<Volume>> handles;
   for (size_t index = 0; index < 300; ++index) {
     handles.push_back(open_export("v"));
-    ASSERT_TRUE(handles.back()->register_client({.host = fmt::format("{:1000}", index)}));
+    ASSERT_TRUE(
+        register_client(get_gateway(0), handles.back(), {.host = fmt::format("{:1000}", index)}));
   }
   bool is_saved = false;
   std::function<void()> poll_client = [&] {
-    is_saved = handles.back()->poll_client_saved(poll_client);
+    is_saved = poll_client_saved(*handles.back(), poll_client);
   };
   poll_client();
   world.run_for(2s);
@@ -551,7 +553,7 @@ TEST_F(FormerClientTest, ManagerConfirmsNoCopyThatTheCatalogTruncates) {
 
 TEST_F(FormerClientTest, ClientThatWasNeverAnsweredLeavesNoRecord) {
   volume = connect_client(kUnidentified);
-  EXPECT_FALSE(volume->poll_client_saved([] {}));
+  EXPECT_FALSE(poll_client_saved(*volume, [] {}));
   volume.reset();
   ASSERT_TRUE(execute_request(kDetachRequest));
   EXPECT_EQ(get_failure(kAttachRequest), "");
@@ -559,19 +561,19 @@ TEST_F(FormerClientTest, ClientThatWasNeverAnsweredLeavesNoRecord) {
 
 TEST_F(FormerClientTest, ProcessOutsideTheNamespaceIsKnownByItsInode) {
   volume = open_export("v");
-  ASSERT_TRUE(volume->register_client({.process_inode = 1}));
+  ASSERT_TRUE(register_client(get_gateway(0), volume, {.process_inode = 1}));
   kill_gateway();
   start_gateway();
   EXPECT_THAT(get_failure(kDetachRequest), HasSubstr("is in use"));
   volume = open_export("v");
-  ASSERT_TRUE(volume->register_client({.process_inode = 2}));
+  ASSERT_TRUE(register_client(get_gateway(0), volume, {.process_inode = 2}));
   ASSERT_TRUE(write_chunk(0, 2));
   volume->record_clean_end();
   volume.reset();
   ASSERT_EQ(get_failure(kDetachRequest), "");
   ASSERT_EQ(get_failure(kAttachRequest), "");
-  EXPECT_FALSE(open_export("v")->register_client({.process_inode = 1}));
-  EXPECT_TRUE(open_export("v")->register_client({.process_inode = 2}));
+  EXPECT_FALSE(register_lost_client(get_gateway(0), "v", {.process_inode = 1}));
+  EXPECT_TRUE(register_lost_client(get_gateway(0), "v", {.process_inode = 2}));
 }
 
 TEST_F(FormerClientTest, NewLeaderKnowsTheReaderOfASilentGateway) {

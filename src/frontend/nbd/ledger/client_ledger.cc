@@ -1,10 +1,10 @@
-#include "gateway/export/client_ledger.h"
+#include "frontend/nbd/ledger/client_ledger.h"
 
 #include <algorithm>
 
 #include "base/export_name.h"
 #include "control/export_clients.h"
-#include "gateway/export/attachment.h"
+#include "control/export_marks.h"
 
 namespace steadydisk {
 namespace {

@@ -1,4 +1,4 @@
-#include "gateway/client_recovery.h"
+#include "frontend/nbd/ledger/client_recovery.h"
 
 #include <algorithm>
 

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "gateway/export/client_ledger.h"
+#include "frontend/nbd/ledger/client_ledger.h"
 
 namespace steadydisk {
 namespace {

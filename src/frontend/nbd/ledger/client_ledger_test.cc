@@ -1,4 +1,4 @@
-#include "gateway/export/client_ledger.h"
+#include "frontend/nbd/ledger/client_ledger.h"
 
 #include <gtest/gtest.h>
 

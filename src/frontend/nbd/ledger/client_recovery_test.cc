@@ -1,4 +1,4 @@
-#include "gateway/client_recovery.h"
+#include "frontend/nbd/ledger/client_recovery.h"
 
 #include <gtest/gtest.h>
 
@@ -32,7 +32,7 @@ class ClientRecoveryTest : public testing::Test {
     return ledger.check_client(client) && ledger.add_connection(client);
   }
 
-  GatewayOptions options{.start_time = kGatewayStartTime};
+  LedgerOptions options{.start_time = kGatewayStartTime};
   ClientRecovery recovery{options};
   ClientLedger ledger{[] {}};
 };

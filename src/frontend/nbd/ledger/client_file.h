@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "gateway/export/client_ledger.h"
+#include "frontend/nbd/ledger/client_ledger.h"
 #include "gateway/export/gateway_state.pb.h"
 #include "io/state_file.h"
 

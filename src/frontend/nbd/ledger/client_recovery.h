@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "gateway/export/client_ledger.h"
+#include "frontend/nbd/ledger/client_ledger.h"
+#include "frontend/nbd/ledger/ledger_options.h"
 #include "gateway/export/gateway_state.pb.h"
-#include "gateway/gateway.h"
 
 namespace steadydisk {
 
@@ -14,7 +14,7 @@ namespace steadydisk {
 class ClientRecovery {
  public:
   // `process_tag` is random.
-  explicit ClientRecovery(const GatewayOptions& options, uint16_t process_tag = 0)
+  explicit ClientRecovery(const LedgerOptions& options, uint16_t process_tag = 0)
       : options_(options), process_tag_(process_tag) {}
 
   void load_state(const proto::GatewayState& state, ClientLedger& ledger);
@@ -34,7 +34,7 @@ class ClientRecovery {
   void load_own_copy(proto::ExportClients copy, ClientLedger& ledger);
   void load_copy(proto::ExportClients copy, ClientLedger& ledger);
 
-  const GatewayOptions& options_;
+  const LedgerOptions& options_;
   uint16_t process_tag_;
   uint64_t change_count_ = 0;
   uint64_t file_sequence_ = 0;          // The newest at the start of this process.

@@ -1,4 +1,4 @@
-#include "gateway/client_file.h"
+#include "frontend/nbd/ledger/client_file.h"
 
 #include <spdlog/spdlog.h>
 

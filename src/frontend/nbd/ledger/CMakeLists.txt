@@ -1,0 +1,1 @@
+add_component(nbd_ledger DEPENDS steadydisk_gateway_export steadydisk_nbd)

@@ -1,0 +1,1 @@
+add_component(gateway_control DEPENDS steadydisk_gateway_export)

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+
+#include "gateway/control/gateway_options.h"
+#include "gateway/control/heartbeat_builder.h"
+#include "gateway/control/manager_session.h"
+
+namespace steadydisk {
+
+// The control plane of a gateway that has joined a cluster. It applies the manager's messages to
+// the exports, and reports their state.
+class GatewayController {
+ public:
+  // The referents outlive the controller.
+  struct Environment {
+    Runtime runtime;
+    const GatewayOptions& options;
+    uint64_t session_id = 0;
+    StateFile& state_file;
+    GatewayMetrics& metrics;
+    GatewayManagerSession& manager;
+    Callback<const Error&> on_fatal_error;  // Must only schedule work.
+  };
+
+  GatewayController(Environment environment, ClusterId cluster_id);
+
+  ClusterId get_cluster_id() const { return context_.pool.get_cluster_id(); }
+  ExportTable& get_exports() { return exports_; }
+  bool is_admitted() const { return admission_.is_admitted(); }
+
+  // Call once, before the handlers. `state` has no cluster_id if the gateway had no state file.
+  void load_state(const proto::GatewayState& state);
+  void handle_new_connection();
+  void handle_registration(const proto::GatewayRegistered& registered);
+  void handle_message(const proto::FromManager& message);
+  void run_periodic_tasks();
+
+ private:
+  proto::GatewayState make_state();
+  void update_directory(const google::protobuf::RepeatedPtrField<proto::NodeAddress>& nodes);
+  void apply_update(const proto::AssignmentUpdate& update);
+  // Returns false if the answer must wait.
+  bool answer_release_request(const proto::ReleaseRequest& request);
+  bool has_manager() const;
+  void schedule_advance();
+  void advance_state();
+  void send_heartbeat();
+
+  Environment environment_;
+  Runtime runtime_ = environment_.runtime;
+  GatewayManagerSession& manager_ = environment_.manager;
+  ClientTracker& clients_;
+  GatewayContext context_;
+  ExportTable exports_{context_, clients_};
+  GatewayStateFile state_file_;
+  GatewayNodeDirectory nodes_;
+  StartupAdmission admission_;
+  HeartbeatBuilder heartbeats_{{runtime_.network, context_, environment_.metrics, exports_,
+                                clients_, state_file_, nodes_, admission_}};
+  uint64_t restart_count_ = 1;
+  std::map<uint64_t, proto::ReleaseRequest> release_requests_;  // Unanswered, by volume_id.
+  bool is_advance_scheduled_ = false;
+  std::shared_ptr<void> version_subscription_;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk

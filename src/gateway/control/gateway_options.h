@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace steadydisk {
+
+class ClientTracker;
+
+struct GatewayOptions {
+  std::string name;
+  std::vector<std::string> manager_addresses;
+  std::string location = "an unknown host";  // Names this process if it is refused as a duplicate.
+  // These two identify a renamed or paused gateway on the same machine.
+  std::string boot_id;
+  std::string socket_path;
+  ClientTracker* client_tracker = nullptr;  // Optional. It must outlive the gateway.
+};
+
+}  // namespace steadydisk
