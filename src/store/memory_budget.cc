@@ -15,14 +15,15 @@ constexpr uint64_t kDefaultBaseMapBytes = uint64_t{512} << 20;
 
 }  // namespace
 
-uint64_t MemoryBudget::count_excess_bytes(uint64_t object_bytes, const PoolUsage& pool,
-                                          uint64_t resident_bytes) const {
+uint64_t StoreMemoryBudget::count_excess_bytes(uint64_t object_bytes, const PoolUsage& pool,
+                                               uint64_t resident_bytes) const {
   // The maps grow into the empty spans before they take more memory.
   const uint64_t expected_bytes = total_bytes - map_bytes + object_bytes + pool.empty_span_bytes;
   return std::max(pool.fragmented_bytes, std::max(resident_bytes, expected_bytes) - expected_bytes);
 }
 
-Result<MemoryBudget> plan_memory_budget(const MemoryOptions& options, const Geometry& geometry) {
+Result<StoreMemoryBudget> plan_memory_budget(const MemoryOptions& options,
+                                             const Geometry& geometry) {
   if (options.host_node_count == 0) {
     return make_error(ErrorCode::kInvalidArgument, "host_node_count must be at least 1");
   }
@@ -49,7 +50,7 @@ Result<MemoryBudget> plan_memory_budget(const MemoryOptions& options, const Geom
                       total_bytes >> 20, ((fixed_bytes + kMinMapBytes) >> 20) + 1,
                       options.host_node_count);
   }
-  return MemoryBudget{total_bytes, total_bytes - fixed_bytes};
+  return StoreMemoryBudget{total_bytes, total_bytes - fixed_bytes};
 }
 
 }  // namespace steadydisk

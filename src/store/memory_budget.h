@@ -21,7 +21,7 @@ struct MemoryOptions {
   uint64_t host_node_count = 1;
 };
 
-struct MemoryBudget {
+struct StoreMemoryBudget {
   uint64_t total_bytes = 0;
   // What remains for replicas and block maps beside the process and the store's buffers, including
   // those of a recovery.
@@ -34,6 +34,7 @@ struct MemoryBudget {
 
 // Fails with kInvalidArgument if the budget exceeds `options.host_bytes`, or leaves too little for
 // the maps.
-Result<MemoryBudget> plan_memory_budget(const MemoryOptions& options, const Geometry& geometry);
+Result<StoreMemoryBudget> plan_memory_budget(const MemoryOptions& options,
+                                             const Geometry& geometry);
 
 }  // namespace steadydisk

@@ -70,7 +70,7 @@ class Recovery {
     core_->versions.raise_cluster_version(superblock.format_version);
     superblock_ = superblock;
     const Geometry& geometry = core_->geometry.emplace(superblock.block_count);
-    const Result<MemoryBudget> memory_budget = plan_memory_budget(options_.memory, geometry);
+    const Result<StoreMemoryBudget> memory_budget = plan_memory_budget(options_.memory, geometry);
     if (!check_result(memory_budget)) {
       return;
     }

@@ -33,7 +33,7 @@ struct StoreCore {
   StoreDevice device;
   StoreState state;
   std::optional<Geometry> geometry;
-  MemoryBudget memory_budget;
+  StoreMemoryBudget memory_budget;
   uint64_t excess_memory_bytes = 0;  // See BlockStore::record_resident_bytes().
   std::set<std::pair<MemberId, LogIndex>> possibly_torn_entries;  // See BlockStore::may_be_torn().
   std::optional<DataArea> data_area;
