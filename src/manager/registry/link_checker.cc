@@ -106,22 +106,26 @@ bool LinkChecker::confirm_by_probe(const GroupEntry& group, ConnectionId source_
   if (!group.is_settled) {
     check.waiting_group_ids.insert(group.record.id());
   }
-  const Instant now = context_.get_time();
+  check.required_time = std::max(check.required_time, start_time);
+  if (check.pending_token == 0 || context_.get_time() - check.send_time >= kResendInterval) {
+    request_probe(source_id, target_id, check);
+  }
+  return false;
+}
+
+void LinkChecker::request_probe(ConnectionId source_id, NodeId target_id, Check& check) {
+  check.send_time = context_.get_time();
   if (check.pending_token == 0) {
     check.pending_token =
         kMinToken + context_.runtime.get_random("link_checker").draw_bits() % kMinToken;
-    check.token_time = now;
-  } else if (now - check.send_time < kResendInterval) {
-    return false;
+    check.token_time = check.send_time;
   }
-  check.send_time = now;
   proto::LinkProbe& probe = *requests_[source_id].mutable_link_probe_request()->add_probes();
   probe.set_node_id(target_id);
   probe.set_token(check.pending_token);
   if (!send_timer_.is_pending()) {
     send_timer_.start(0ns, [this] { send_requests(); });
   }
-  return false;
 }
 
 bool LinkChecker::is_confirmed_by_report(const ProcessPresence& source, Instant report_time,
@@ -159,6 +163,9 @@ void LinkChecker::record_answers(
     Check& check = entry->second;
     check.pending_token = 0;
     check.confirmed_time = check.token_time;
+    if (check.confirmed_time < check.required_time) {
+      request_probe(id, probe.node_id(), check);
+    }
     for (const GroupId group_id : std::exchange(check.waiting_group_ids, {})) {
       if (GroupEntry* group = context_.state.find_group(group_id)) {
         context_.state.mark_group_dirty(*group, kRoutine);

@@ -39,11 +39,14 @@ class LinkChecker {
 
  private:
   // A link has one token until that is answered, so concurrent queries cannot starve each other.
+  // The next follows without another query, because a busy reconciler may repeat that only after
+  // its timeout.
   struct Check {
     uint64_t pending_token = 0;
     Instant token_time;  // When `pending_token` was drawn.
     Instant send_time;
     Instant confirmed_time = Instant::min();  // The `token_time` of the last answered token.
+    Instant required_time = Instant::min();   // The latest `start_time` of a query.
     absl::btree_set<GroupId> waiting_group_ids;
   };
 
@@ -56,6 +59,7 @@ class LinkChecker {
                               Instant start_time) const;
   Duration get_report_delay() const;
   bool supports_probes() const { return context_.state.get_cluster_version() > kPreviousVersion; }
+  void request_probe(ConnectionId source_id, NodeId target_id, Check& check);
   void send_requests();
 
   const LeaderContext& context_;

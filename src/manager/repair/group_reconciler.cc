@@ -30,6 +30,8 @@ constexpr Duration kSweepInterval = 250ms;
 constexpr int kMaxGroupsPerSweep = 8192;
 // The sweep renews it, so a backfill starts this long after its reason or the manager has gone.
 constexpr Duration kFillDeferralLease = 2s;
+// Allows 1 ms for the change of each group.
+constexpr Duration kBacklogDelayPerSweep = kMaxGroupsPerSweep * 1ms;
 // A new group does not wait for a node whose device takes this long.
 constexpr uint64_t kHungDeviceDelayUs = 1'000'000;
 // A node whose fill has stalled gets no moved copy or primary for this many member timeouts.
@@ -384,7 +386,7 @@ bool GroupReconciler::verify_move_targets(GroupEntry& group, GroupHealth& health
           check_voter_links(group, health, index, wait_start_time)) {
         continue;
       }
-      if (now - wait_start_time < kMoveVerificationTimeout) {
+      if (now - wait_start_time < kMoveVerificationTimeout + get_backlog_delay()) {
         group.move_wait_start_time = wait_start_time;
         return false;
       }
@@ -494,9 +496,9 @@ void GroupReconciler::create_members(GroupEntry& group, const GroupHealth& healt
   }
 }
 
-Duration GroupReconciler::get_fill_deferral_lease() const {
-  return kFillDeferralLease +
-         2 * kSweepInterval * (std::ssize(state_.get_unsettled_group_ids()) / kMaxGroupsPerSweep);
+Duration GroupReconciler::get_backlog_delay() const {
+  return kBacklogDelayPerSweep *
+         (std::ssize(state_.get_unsettled_group_ids()) / kMaxGroupsPerSweep);
 }
 
 // A replacement copies no old data while the member that it replaces is likely to return, and two
@@ -517,7 +519,7 @@ Duration GroupReconciler::get_fill_deferral(const GroupEntry& group, const Group
         (!node.is_up() || node.is_late || node.is_awaited_with_rack)) {
       duration = std::max(duration, node.is_in_maintenance() || node.is_awaited_with_rack ||
                                             detector_.is_mass_failure()
-                                        ? get_fill_deferral_lease()
+                                        ? kFillDeferralLease + get_backlog_delay()
                                         : detector_.get_down_time(node) - context_.get_time());
     }
   }
@@ -529,9 +531,11 @@ void GroupReconciler::defer_backfills(const GroupEntry& group, const GroupHealth
     if (const Duration duration = get_fill_deferral(group, health, index);
         duration > Duration::zero()) {
       nodes_.defer_fill(make_member(group.record.voters(index)), duration);
-    } else if (get_fill_deferral_lease() > kFillDeferralLease &&
-               health.voters[index].is_working() && !health.voters[index].has_no_gaps() &&
-               std::ranges::count_if(health.voters, &MemberHealth::has_no_gaps) < 2) {
+      if (duration > kBacklogDelayPerSweep) {
+        long_lease_end_time_ = std::max(long_lease_end_time_, context_.get_time() + duration);
+      }
+    } else if (context_.get_time() < long_lease_end_time_ && health.voters[index].is_working() &&
+               !health.voters[index].has_no_gaps()) {
       nodes_.defer_fill(make_member(group.record.voters(index)), 0ns);  // Ends a long lease.
     }
   }

@@ -56,8 +56,8 @@ class GroupReconciler {
   bool reconcile_spare(GroupEntry& group, const GroupHealth& health);
   // True if the next membership has waited too long for the creation of its spare.
   bool is_spare_overdue(GroupEntry& group, const GroupHealth& health);
-  // Outlasts two sweeps of the unsettled groups.
-  Duration get_fill_deferral_lease() const;
+  // How long a group may wait for its next visit, if every unsettled group changes its voters.
+  Duration get_backlog_delay() const;
   // For how long the voter should not fill its gaps. Zero or negative if it should.
   Duration get_fill_deferral(const GroupEntry& group, const GroupHealth& health,
                              int voter_index) const;
@@ -91,6 +91,7 @@ class GroupReconciler {
   bool has_waited_for_reports_ = false;
   int action_count_ = 0;  // In the current step.
   Instant next_step_time_;
+  Instant long_lease_end_time_ = Instant::min();  // Of the fill deferrals sent during a backlog.
   GroupId sweep_cursor_ = 0;
   Timer step_timer_;
   Timer sweep_timer_;
