@@ -1,5 +1,7 @@
+#include <algorithm>
 #include <cmath>
 #include <csignal>
+#include <iterator>
 
 #include "admin/blocking_admin.h"
 #include "bench/emulation/emulated_fleet.h"
@@ -10,16 +12,23 @@
 namespace steadydisk::bench {
 namespace {
 
-constexpr uint32_t kHostCount = 1000;
+struct FleetShape {
+  uint32_t host_count = 0;
+  uint32_t rack_count = 0;
+  uint32_t disks_per_host = 0;
+};
+
+constexpr FleetShape kLargestShape{1000, 25, 50};
+constexpr FleetShape kThreeRackShape{400, 3, 30};
 constexpr uint32_t kMinHostCount = 25;
-constexpr uint32_t kRackCount = 25;
-constexpr uint32_t kDisksPerHost = 50;
 constexpr uint64_t kDiskBytes = 24 * kGiB;  // 8 groups.
 constexpr uint32_t kManagerCount = 3;
 constexpr uint32_t kNightCount = 30;
 constexpr uint32_t kRetainedNightCount = 7;
 constexpr Duration kIdleDuration = 10s;
 constexpr Duration kBootSpread = 20s;  // Between the first and the last host of a cold start.
+constexpr Duration kRackOutageDuration = 60s;
+constexpr Duration kShortageSampleInterval = 1s;  // A sample visits every group.
 constexpr Duration kStatusInterval = 100ms;
 constexpr Duration kStepTimeout = 3min;
 constexpr AdminTimeouts kAdminTimeouts{.leader_timeout = 30s};
@@ -33,13 +42,20 @@ class ControlPlaneRun : private LoadRun {
       : LoadRun(report, 1, options.seed),
         report_(report),
         options_(options),
-        host_count_(std::max(kMinHostCount, scale_count(kHostCount, options))) {}
+        shape_(options.has_three_racks ? kThreeRackShape : kLargestShape),
+        host_count_(std::max(kMinHostCount, scale_count(shape_.host_count, options))) {}
 
   void run_steps() {
-    for (const auto step : {&ControlPlaneRun::start_cluster, &ControlPlaneRun::create_volumes,
-                            &ControlPlaneRun::attach_volumes, &ControlPlaneRun::run_nights,
-                            &ControlPlaneRun::measure_idle_cost, &ControlPlaneRun::fail_managers,
-                            &ControlPlaneRun::restart_cluster, &ControlPlaneRun::fail_hosts}) {
+    std::vector steps = {&ControlPlaneRun::start_cluster, &ControlPlaneRun::create_volumes,
+                         &ControlPlaneRun::attach_volumes};
+    if (options_.has_three_racks) {
+      steps.push_back(&ControlPlaneRun::restart_rack);
+    } else {
+      steps.insert(steps.end(), {&ControlPlaneRun::run_nights, &ControlPlaneRun::measure_idle_cost,
+                                 &ControlPlaneRun::fail_managers, &ControlPlaneRun::restart_cluster,
+                                 &ControlPlaneRun::fail_hosts});
+    }
+    for (const auto step : steps) {
       if (!is_aborted()) {
         (this->*step)();
       }
@@ -56,7 +72,7 @@ class ControlPlaneRun : private LoadRun {
     directory_ = *directory;
     report_.setup = {{"scale", options_.scale},
                      {"host_count", host_count_},
-                     {"disk_count", host_count_ * kDisksPerHost}};
+                     {"disk_count", host_count_ * shape_.disks_per_host}};
     begin_step(fmt::format("starting {} emulated hosts", host_count_));
     const auto started =
         LocalCluster::start_cluster(directory_, {.manager_count = kManagerCount,
@@ -67,7 +83,7 @@ class ControlPlaneRun : private LoadRun {
             .and_then([&](LocalCluster cluster) {
               cluster_ = std::move(cluster);
               return EmulatedFleet::create_fleet(cluster_->get_client_config().manager_addresses,
-                                                 host_count_, kRackCount);
+                                                 host_count_, shape_.rack_count);
             })
             .map([&](std::unique_ptr<EmulatedFleet> fleet) { fleet_ = std::move(fleet); });
     if (check_result(started)) {
@@ -79,7 +95,7 @@ class ControlPlaneRun : private LoadRun {
     begin_step("creating volumes");
     proto::AdminRequest request;
     request.mutable_create_volumes()->set_size_bytes(kDiskBytes);
-    for (uint32_t index = 0; index < host_count_ * kDisksPerHost; ++index) {
+    for (uint32_t index = 0; index < host_count_ * shape_.disks_per_host; ++index) {
       request.mutable_create_volumes()->add_names(format_volume_name(index));
     }
     report_.add_measurement("create_volumes_seconds", run_request(request));
@@ -91,9 +107,9 @@ class ControlPlaneRun : private LoadRun {
     for (uint32_t host_index = 0; host_index < host_count_; ++host_index) {
       proto::AdminRequest request;
       request.mutable_attach_volumes()->set_gateway(EmulatedFleet::format_host_name(host_index));
-      for (uint32_t index = 0; index < kDisksPerHost; ++index) {
+      for (uint32_t index = 0; index < shape_.disks_per_host; ++index) {
         request.mutable_attach_volumes()->add_names(
-            format_volume_name(host_index * kDisksPerHost + index));
+            format_volume_name(host_index * shape_.disks_per_host + index));
       }
       seconds += run_request(request);
     }
@@ -188,7 +204,7 @@ class ControlPlaneRun : private LoadRun {
 
     const Instant rack_time = mark_event("one rack stopped");
     uint32_t down_count = 1;
-    for (uint32_t index = 0; index < host_count_; index += kRackCount, ++down_count) {
+    for (uint32_t index = 0; index < host_count_; index += shape_.rack_count, ++down_count) {
       fleet_->pause_host(index);
     }
     report_.add_measurement("rack_voter_count", fleet_->get_statistics().stopped_voter_count);
@@ -196,6 +212,58 @@ class ControlPlaneRun : private LoadRun {
     report_.add_measurement("rack_settled_seconds", wait_for_health(rack_time, down_count));
     report_.add_measurement("replacement_host_count",
                             fleet_->get_statistics().replacement_host_count);
+  }
+
+  // Rack 1 has under a third of the hosts, so the manager replaces a voter of every group.
+  void restart_rack() {
+    wait_for_health(get_time(), 0);
+    std::vector<uint32_t> host_indexes;
+    for (uint32_t index = 1; index < host_count_; index += shape_.rack_count) {
+      host_indexes.push_back(index);
+    }
+    const std::vector<MemberId> original_ids = fleet_->list_member_ids(host_indexes);
+    const Instant stop_time = mark_event("one rack stopped");
+    for (const uint32_t index : host_indexes) {
+      fleet_->pause_host(index);
+    }
+    // The mean time that a group has spent with each shortage.
+    double voter_seconds = 0;
+    double copy_seconds = 0;
+    double rack_seconds = 0;
+    Instant sample_time = stop_time;
+    const auto sample_shortages = [&] {
+      sleep_until(sample_time + kShortageSampleInterval);
+      const EmulatedFleet::Shortages shortages = fleet_->count_shortages();
+      const Instant previous_time = std::exchange(sample_time, get_time());
+      const double weight = to_seconds(sample_time - previous_time) / original_ids.size();
+      voter_seconds += weight * shortages.voter_group_count;
+      copy_seconds += weight * shortages.complete_copy_group_count;
+      rack_seconds += weight * shortages.rack_group_count;
+      return shortages;
+    };
+    const Instant return_time = stop_time + scale_duration(kRackOutageDuration, options_);
+    while (!is_aborted() && get_time() < return_time) {
+      sample_shortages();
+    }
+
+    const Instant start_time = mark_event("the rack restarted");
+    for (const uint32_t index : host_indexes) {
+      fleet_->kill_host(index);
+      fleet_->start_host(index);
+    }
+    const double recovery_seconds = poll_until(start_time, "groups stayed in two racks", [&] {
+      return sample_shortages().rack_group_count == 0;
+    });
+    report_.add_measurement("rack_voter_count", original_ids.size());
+    report_.add_measurement("mean_two_voter_seconds", voter_seconds);
+    report_.add_measurement("mean_two_copy_seconds", copy_seconds);
+    report_.add_measurement("mean_two_rack_seconds", rack_seconds);
+    report_.add_target("rack_tolerance_seconds", recovery_seconds, Bound::kAtMost, 120);
+    report_.add_measurement("rack_settled_seconds", wait_for_health(start_time, 0));
+    std::vector<MemberId> discarded_ids;
+    std::ranges::set_difference(original_ids, fleet_->list_member_ids(host_indexes),
+                                std::back_inserter(discarded_ids));
+    report_.add_target("discarded_copy_count", discarded_ids.size(), Bound::kAtMost, 0);
   }
 
   // These four return seconds.
@@ -267,7 +335,8 @@ class ControlPlaneRun : private LoadRun {
 
   Report& report_;
   const BenchOptions& options_;
-  uint32_t host_count_;
+  FleetShape shape_;
+  uint32_t host_count_;  // Scaled.
   std::filesystem::path directory_;
   std::optional<LocalCluster> cluster_;
   std::unique_ptr<EmulatedFleet> fleet_;

@@ -136,6 +136,10 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
   }
   if (scenario.run == bench::run_control_plane) {
     command.add_option("--nights", options.night_count, "Nights of snapshots (default: 30)");
+    command
+        .add_flag("--three-racks", options.has_three_racks,
+                  "Only stop and restart one of three racks, with 400 hosts")
+        ->excludes("--nights");
   } else {  // Its emulated hosts have no credentials.
     command.add_flag("--tls,!--no-tls", options.has_tls,
                      "Use mutual TLS between the daemons (default: on)");

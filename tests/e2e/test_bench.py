@@ -126,6 +126,14 @@ def test_control_plane_scenario_completes_every_step(directory):
     assert_cluster_removed(directory)
 
 
+def test_control_plane_reinstates_the_copies_of_a_restarted_rack(directory: Path) -> None:
+    with start_bench("control-plane", "--three-racks", "--scale", "0.01",
+                     "--directory", directory) as bench:
+        report = read_report(bench, expected_status=0)
+    assert report["measurements"]["rack_voter_count"] == 8 * report["setup"]["disk_count"]
+    assert report["targets"]["discarded_copy_count"]["value"] == 0
+
+
 def test_interrupt_removes_the_cluster(directory):
     with start_bench("storm-disk", "--scale", "0.01", "--directory", directory) as bench:
         wait_for_step(bench, "storm")

@@ -1,5 +1,10 @@
 #include "bench/emulation/emulated_fleet.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <string_view>
+
 #include "uring/process_runtime.h"
 
 namespace steadydisk::bench {
@@ -76,6 +81,41 @@ void EmulatedFleet::kill_host(uint32_t index) {
 
 void EmulatedFleet::pause_host(uint32_t index) {
   run_on_thread([&] { hosts_[index].node.pause_process(); });
+}
+
+std::vector<MemberId> EmulatedFleet::list_member_ids(const std::vector<uint32_t>& host_indexes) {
+  std::vector<MemberId> member_ids;
+  run_on_thread([&] {
+    for (const uint32_t index : host_indexes) {
+      hosts_[index].node.append_member_ids(member_ids);
+    }
+  });
+  std::ranges::sort(member_ids);
+  return member_ids;
+}
+
+EmulatedFleet::Shortages EmulatedFleet::count_shortages() {
+  Shortages shortages;
+  run_on_thread([&] {
+    for (const auto& [group_id, group] : shared_.groups) {
+      uint32_t voter_count = 0;
+      absl::InlinedVector<std::string_view, kReplicaCount> racks;
+      for (const Member voter : group.membership.voters) {
+        const EmulatedNode& node = *shared_.nodes[voter.node_id];
+        voter_count += node.is_running() ? 1 : 0;
+        if (node.is_running() && node.has_complete_copy(voter.id)) {
+          racks.push_back(node.get_rack());
+        }
+      }
+      std::ranges::sort(racks);
+      const bool lacks_copy = racks.size() < kReplicaCount;
+      shortages.voter_group_count += voter_count < kReplicaCount ? 1 : 0;
+      shortages.complete_copy_group_count += lacks_copy ? 1 : 0;
+      shortages.rack_group_count +=
+          lacks_copy || std::ranges::adjacent_find(racks) != racks.end() ? 1 : 0;
+    }
+  });
+  return shortages;
 }
 
 EmulatedFleet::Statistics EmulatedFleet::get_statistics() {

@@ -21,6 +21,13 @@ class EmulatedFleet {
     uint64_t stopped_voter_count = 0;     // Committed voters on hosts that are not running.
   };
 
+  // The groups whose running, committed voters have fewer than three of each.
+  struct Shortages {
+    uint64_t voter_group_count = 0;
+    uint64_t complete_copy_group_count = 0;
+    uint64_t rack_group_count = 0;  // Only complete copies count.
+  };
+
   // The hosts are not yet running. Host N is in rack N modulo `rack_count`.
   static Result<std::unique_ptr<EmulatedFleet>> create_fleet(
       std::vector<std::string> manager_addresses, uint32_t host_count, uint32_t rack_count);
@@ -32,6 +39,9 @@ class EmulatedFleet {
   void kill_host(uint32_t index);
   void pause_host(uint32_t index);
   Statistics get_statistics();
+  Shortages count_shortages();
+  // Ascending, and without the spares.
+  std::vector<MemberId> list_member_ids(const std::vector<uint32_t>& host_indexes);
 
  private:
   struct Host {

@@ -39,9 +39,9 @@ void EmulatedNode::kill_process() {
   pause_process();
   link_.reset();
   channels_.clear();
-  for (const auto& [member_id, group] : replicas_) {
-    if (group->primary_id == member_id) {
-      group->primary_id = 0;
+  for (const auto& [member_id, replica] : replicas_) {
+    if (replica.group->primary_id == member_id) {
+      replica.group->primary_id = 0;
     }
   }
 }
@@ -54,8 +54,14 @@ void EmulatedNode::pause_process() {
 
 uint64_t EmulatedNode::count_voters() const {
   return std::ranges::count_if(replicas_, [&](const auto& replica) {
-    return contains_member(replica.second->membership.voters, replica.first);
+    return contains_member(replica.second.group->membership.voters, replica.first);
   });
+}
+
+void EmulatedNode::append_member_ids(std::vector<MemberId>& member_ids) const {
+  for (const auto& [member_id, replica] : replicas_) {
+    member_ids.push_back(member_id);
+  }
 }
 
 void EmulatedNode::send_registration() {
@@ -85,6 +91,9 @@ void EmulatedNode::handle_command(const proto::FromManager& message) {
       create_replica(creation);
     }
   }
+  for (const proto::FillDeferral& deferral : message.node_commands().fill_deferrals()) {
+    fill_times_[deferral.member_id()] = runtime_.loop.get_time() + 1ms * deferral.duration_ms();
+  }
   for (const proto::DeleteReplica& deletion : message.node_commands().deletions()) {
     replicas_.erase(deletion.member_id());
     spares_.erase(deletion.member_id());
@@ -105,7 +114,7 @@ void EmulatedNode::create_replica(const proto::CreateReplica& creation) {
   }
   EmulatedGroup& group = shared_.groups[creation.group_id()];
   group.id = creation.group_id();
-  if (!replicas_.emplace(creation.member_id(), &group).second) {
+  if (!replicas_.emplace(creation.member_id(), Replica{&group}).second) {
     return;
   }
   Membership& membership = group.membership;
@@ -130,6 +139,12 @@ void EmulatedNode::report_replica(MemberId member_id) {
 // Every member's size changes all the time, as under load after a snapshot.
 void EmulatedNode::send_periodic_heartbeat() {
   ++heartbeat_count_;
+  absl::erase_if(fill_times_, [&, now = runtime_.loop.get_time()](const auto& entry) {
+    if (entry.second <= now) {
+      changed_member_ids_.push_back(entry.first);
+    }
+    return entry.second <= now;
+  });
   auto next = replicas_.lower_bound(next_refreshed_member_id_);
   for (size_t count = 0; count < kMaxSizeRefreshesPerHeartbeat && next != replicas_.end();
        ++count) {
@@ -160,10 +175,10 @@ void EmulatedNode::send_heartbeat(bool is_full_report) {
   if (is_full_report) {
     changed_member_ids_.clear();
     // One thread emulates every host, so the cache misses have to overlap.
-    for (const auto& [member_id, group] : replicas_) {
+    for (const auto& [member_id, replica] : replicas_) {
       changed_member_ids_.push_back(member_id);
-      __builtin_prefetch(&group->primary_id);
-      __builtin_prefetch(group->membership.voters.data());
+      __builtin_prefetch(&replica.group->primary_id);
+      __builtin_prefetch(replica.group->membership.voters.data());
     }
     for (const auto& [member_id, group_id] : spares_) {
       changed_member_ids_.push_back(member_id);
@@ -176,7 +191,7 @@ void EmulatedNode::send_heartbeat(bool is_full_report) {
 }
 
 void EmulatedNode::fill_report(MemberId member_id, bool is_full_report,
-                               proto::ReplicaReport& report) const {
+                               proto::ReplicaReport& report) {
   report.set_member_id(member_id);
   const auto replica = replicas_.find(member_id);
   if (replica == replicas_.end()) {
@@ -190,15 +205,21 @@ void EmulatedNode::fill_report(MemberId member_id, bool is_full_report,
     }
     return;
   }
-  const EmulatedGroup& group = *replica->second;
+  Replica& state = replica->second;
+  const EmulatedGroup& group = *state.group;
   const bool is_voter = contains_member(group.membership.voters, member_id);
+  if (is_voter) {
+    state.membership_version = group.membership.get_version();
+    state.is_complete = state.is_complete || !fill_times_.contains(member_id);
+  }
   report.set_group_id(group.id);
   report.set_is_verified(true);
-  report.set_is_complete(is_voter);
+  report.set_is_complete(state.is_complete);
+  report.set_is_committed_voter(state.membership_version != 0);
   report.set_is_primary(is_voter && group.primary_id == member_id);
   report.set_term(group.position.term);
-  report.set_membership_version(is_voter ? group.membership.get_version() : 0);
-  report.set_used_bytes(is_voter ? kReplicaBytes + heartbeat_count_ : 0);
+  report.set_membership_version(state.membership_version);
+  report.set_used_bytes(state.is_complete ? kReplicaBytes + heartbeat_count_ : 0);
   if (is_full_report) {
     report.set_snapshot_epoch(group.snapshot_epoch);
     report.set_live_snapshot_count(group.live_snapshot_count);

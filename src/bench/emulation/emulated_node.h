@@ -11,7 +11,7 @@
 namespace steadydisk::bench {
 
 // A node as the manager sees it: it registers, sends heartbeats and reports, and commits commands.
-// It stores no blocks, so a commit and a rebuild take no time.
+// It stores no blocks, so a commit takes no time, and a fill only as long as it is deferred.
 class EmulatedNode {
  public:
   EmulatedNode(Runtime runtime, EmulatedGroups& shared, proto::RegisterNode registration);
@@ -25,24 +25,37 @@ class EmulatedNode {
   void pause_process();
 
   bool is_running() const { return link_ && !is_paused_; }
+  const std::string& get_rack() const { return registration_.rack(); }
+  bool has_complete_copy(MemberId member_id) const {
+    const auto replica = replicas_.find(member_id);
+    return replica != replicas_.end() && replica->second.is_complete;
+  }
   uint64_t count_voters() const;
+  void append_member_ids(std::vector<MemberId>& member_ids) const;
   uint64_t get_replacement_count() const { return replacement_count_; }
 
  private:
+  struct Replica {
+    EmulatedGroup* group = nullptr;
+    uint64_t membership_version = 0;  // The last that it has reported as a voter.
+    bool is_complete = false;
+  };
+
   void send_registration();
   void handle_command(const proto::FromManager& message);
   void create_replica(const proto::CreateReplica& creation);
   void report_replica(MemberId member_id);
   void send_periodic_heartbeat();
   void send_heartbeat(bool is_full_report);
-  void fill_report(MemberId member_id, bool is_full_report, proto::ReplicaReport& report) const;
+  void fill_report(MemberId member_id, bool is_full_report, proto::ReplicaReport& report);
   void accept_connection(std::unique_ptr<Connection> connection);
   Message commit_request(const CommitRequest& request);
 
   Runtime runtime_;
   EmulatedGroups& shared_;
   proto::RegisterNode registration_;
-  absl::btree_map<MemberId, EmulatedGroup*> replicas_;
+  absl::btree_map<MemberId, Replica> replicas_;
+  absl::btree_map<MemberId, Instant> fill_times_;  // Of the members whose fill is deferred.
   absl::btree_map<MemberId, GroupId> spares_;
   std::vector<MemberId> changed_member_ids_;
   google::protobuf::RepeatedPtrField<proto::LinkProbe> answered_probes_;

@@ -30,6 +30,7 @@ struct BenchOptions {
   bool is_victim_slow = false;
   bool pauses_second_node = false;
   bool has_second_failure = false;
+  bool has_three_racks = false;             // In the control-plane scenario.
   double reference_peak_iops = 0;           // Of another build, in the overload scenario.
   std::optional<std::string> program_path;  // See ClusterOptions.
   SettingOverrides node_settings;
