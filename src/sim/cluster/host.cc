@@ -14,6 +14,10 @@ namespace {
 
 constexpr Duration kOperatorDelay = 200ms;
 
+size_t parse_node_index(const std::string& name) {
+  return std::stoul(name.substr(std::string_view("node").size()));
+}
+
 }  // namespace
 
 Host::Host(Environment& environment, std::string name)
@@ -77,14 +81,16 @@ StoredReplica* NodeHost::find_replica(GroupId group_id) {
 }
 
 std::string NodeHost::get_host_label() {
-  return get_environment().scenario.has_feature(Feature::kSharedHosts) && get_name() == "node1"
+  const Scenario& scenario = get_environment().scenario;
+  return scenario.has_feature(Feature::kSharedHosts) && get_name() == "node1"
              ? "node0"
-             : get_name();
+             : fmt::format("node{}", parse_node_index(get_name()) / scenario.nodes_per_host);
 }
 
 std::string NodeHost::get_rack_label() {
-  return get_environment().scenario.has_feature(Feature::kRacks)
-             ? fmt::format("rack{}", (get_name().back() - '0') % kReplicaCount)
+  const Scenario& scenario = get_environment().scenario;
+  return scenario.has_feature(Feature::kRacks)
+             ? fmt::format("rack{}", parse_node_index(get_name()) % scenario.rack_count)
              : "";
 }
 
@@ -98,6 +104,12 @@ void NodeHost::create_daemon() {
         return get_store() == nullptr && disk_.get_statistics().read_count % 4 == 0 &&
                failed_offsets.insert(offset).second;
       });
+  if (const DeviceProfile profile = environment.scenario.device_profile;
+      profile != DeviceProfile::kNone) {
+    device_ = std::make_unique<ProfiledDevice>(
+        get_process(), environment.world.get_random("device_profile"), std::move(device_),
+        ProfiledDeviceOptions{profile, profile == DeviceProfile::kFiora && get_name() == "node1"});
+  }
   scheduler_ = std::make_unique<PacedScheduler>(get_process());
   node_ =
       std::make_unique<Node>(get_runtime(), *device_, *scheduler_,
@@ -171,8 +183,8 @@ void ManagerHost::create_daemon() {
   get_process().set_identity({PeerRole::kManager, get_name()});
   etcd_client_ = etcd_.create_client(get_process());
   ManagerOptions options{get_name(), get_address(), {kTicketKey}};
-  options.rebalance_delay = 500ms;  // Lets copies and primaries move within a round of faults.
-  options.rack_timeout = 1s;
+  options.rebalance_delay = get_environment().scenario.rebalance_delay;
+  options.rack_timeout = get_environment().scenario.rack_timeout;
   manager_ =
       std::make_unique<Manager>(get_runtime(), *etcd_client_, options, make_fatal_error_handler());
 }

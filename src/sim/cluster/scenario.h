@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "io/profiled_device.h"
 #include "sim/cluster/feature.h"
 #include "simio/simulated_disk.h"
 #include "simio/simulated_network.h"
@@ -84,6 +85,11 @@ struct Scenario {
   Duration max_wake_delay{};
   SimulatedNetwork::Options network;
   LatencyModel disk_latency;
+  DeviceProfile device_profile = DeviceProfile::kNone;  // With kFiora, node1 is slow.
+  size_t nodes_per_host = 1;
+  size_t rack_count = 3;             // With Feature::kRacks.
+  Duration rebalance_delay = 500ms;  // Lets copies and primaries move within a round of faults.
+  Duration rack_timeout = 1s;
 
   size_t volume_set_count = 1;
   size_t max_region_blocks = 1;

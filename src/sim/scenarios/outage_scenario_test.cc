@@ -1,0 +1,50 @@
+#include "sim/scenarios/outage_fixture.h"
+
+// The latency of writes while several nodes fail.
+namespace steadydisk::sim {
+namespace {
+
+class OutageTest : public OutageFixture {
+ protected:
+  void start_loaded_cluster() {
+    start_cluster(/*volume_count=*/24);
+    run_writes(2s);
+    idle_p99_ = get_p99(run_writes(1s));
+  }
+  // The targets of `bench rack`.
+  void expect_bounded_latency(Duration duration) {
+    const std::vector<Write> writes = run_writes(duration);
+    EXPECT_LE(get_p99(writes) / 1us, 2 * idle_p99_ / 1us);
+    EXPECT_LE(writes.front().latency / 1us, 50ms / 1us);
+    EXPECT_TRUE(world.run_until([&] { return get_pending_count() == 0; }, 50ms));
+  }
+
+ private:
+  static Duration get_p99(const std::vector<Write>& writes) {
+    return writes[writes.size() / 100].latency;
+  }
+
+  Duration idle_p99_{};
+};
+
+TEST_F(OutageTest, BothNodesOfAHostStop) {
+  scenario.nodes_per_host = 2;
+  start_loaded_cluster();
+  set_nodes_paused({4, 5}, true);
+  expect_bounded_latency(3s);
+}
+
+TEST_F(OutageTest, TwoOfFourRacksStopInTurn) {
+  scenario.features = {Feature::kRacks};
+  scenario.rack_count = 4;
+  start_loaded_cluster();
+  set_nodes_paused({2, 6, 10}, true);
+  expect_bounded_latency(3s);
+  set_nodes_paused({2, 6, 10}, false);
+  expect_bounded_latency(3s);
+  set_nodes_paused({3, 7, 11}, true);
+  expect_bounded_latency(3s);
+}
+
+}  // namespace
+}  // namespace steadydisk::sim
