@@ -78,7 +78,8 @@ Converting the ledger's ended records into marks would refuse a running guest wh
 So records from below version 4 stay in force, and admit their own client despite a mark. Later records are advisory. They still make an unforced detach wait for a guest that is
 about to reconnect, and identify a renamed or paused gateway on one machine. Deleting the ledger needs a replacement for those uses.
 
-An export that ended below version 4 has no mark, so the rise marks all names of every gateway, except those of its present exports. `gateway forget-clients --all` is the upgrade step.
+An export that ended below version 4 has no mark, so the rise marks all names of every gateway, except those of its present exports. `upgrade finalize --forget-clients` is the upgrade step.
+A separate command afterwards was not enough: the rolling upgrade test reads new snapshots all the time, and one was refused.
 A gateway's sequence is zero until then, so a new leader finishes an interrupted rise.
 
 | Narrower rule | Why the catalog cannot prove it |
@@ -86,6 +87,7 @@ A gateway's sequence is zero until then, so a new leader finishes an interrupted
 | Only volumes with a grant above zero | A deleted volume may have had the name, and leaves no record. `highest_deleted_volume_id` misses the deletions before 0.2.1. |
 | Only names in the ledger | The ledger's gaps are the bug: a proxy's close erases the record. |
 | Not the names of new snapshots | A deleted snapshot's name is not recorded either. |
+| Not for a process that started after the rise | The socket's peer need not hold the old writes. A restarted or forking proxy is new, and so is the `nbd-client` that reconnects a kernel device. |
 
 An attachment that *began* below version 4 stays exposed until it ends. Its own client and the former one send the same name through the same socket, possibly from the same
 process, and 0.2.1 must be able to serve both after a rollback, so neither has a token. Refusing one refuses the running guest at its next reconnection.

@@ -1,6 +1,7 @@
 #include "cli/upgrade_commands.h"
 
 #include <map>
+#include <memory>
 
 #include "base/version.h"
 #include "control/daemon_software.h"
@@ -9,7 +10,7 @@
 namespace steadydisk {
 namespace {
 
-Result<> run_finalize(const CommandContext& context) {
+Result<> run_finalize(const CommandContext& context, bool forgets_clients) {
   uint32_t previous_version = 0;
   proto::AdminRequest request;
   request.mutable_get_status();
@@ -22,6 +23,7 @@ Result<> run_finalize(const CommandContext& context) {
                             "the leading manager supports only version={}: upgrade the managers",
                             upgrade.target_version());
         }
+        request.mutable_finalize_upgrade()->set_forget_clients(forgets_clients);
         previous_version = reply.status().upgrade().cluster_version();
         request.mutable_finalize_upgrade()->set_target_version(
             reply.status().upgrade().target_version());
@@ -31,7 +33,8 @@ Result<> run_finalize(const CommandContext& context) {
         const uint32_t version = reply.status().upgrade().cluster_version();
         context.is_json ? print_json({{"cluster_version", version}})
                         : fmt::print("the cluster version is {}\n", version);
-        if (previous_version < kExportTokenVersion && version >= kExportTokenVersion) {
+        if (!forgets_clients && previous_version < kExportTokenVersion &&
+            version >= kExportTokenVersion) {
           fmt::print(stderr,
                      "warning: gateways now refuse the plain names of new exports; once no client "
                      "of an ended attachment or a deleted snapshot runs, confirm that with "
@@ -68,10 +71,13 @@ std::vector<TableRow> make_version_rows(const proto::ClusterStatus& status) {
 }
 
 void add_upgrade_commands(CLI::App& app, CommandContext& context) {
-  context.add_command(
+  const auto forgets_clients = std::make_shared<bool>(false);
+  CLI::App& finalize = context.add_command(
       add_command_group(app, "upgrade", "Complete a rolling upgrade"), "finalize",
       "Raise the cluster version. No daemon can return to its old release afterwards",
-      [&context] { return run_finalize(context); });
+      [&context, forgets_clients] { return run_finalize(context, *forgets_clients); });
+  finalize.add_flag("--forget-clients", *forgets_clients,
+                    "Confirm that no client of an ended attachment or a deleted snapshot runs");
 }
 
 }  // namespace steadydisk

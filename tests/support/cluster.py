@@ -137,7 +137,7 @@ class Cluster:
         wait_until(lambda: not self.get_status()["upgrade"]["blockers"], "every daemon is upgraded")
         upgrade = self.get_status()["upgrade"]
         assert upgrade["cluster_version"] < upgrade["target_version"]
-        reply = self.query_json("upgrade", "finalize")
+        reply = self.query_json("upgrade", "finalize", "--forget-clients")
         assert reply == {"cluster_version": upgrade["target_version"]}
 
     def create_attached_volume(self, name, size_bytes, gateway="gateway-0"):

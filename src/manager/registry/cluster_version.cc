@@ -7,13 +7,14 @@
 
 namespace steadydisk {
 
-void raise_cluster_version(const LeaderContext& context, FormatVersion version) {
+void raise_cluster_version(const LeaderContext& context, FormatVersion version,
+                           bool forgets_clients) {
   ClusterState& state = context.state;
   if (version <= state.get_cluster_record().format_version()) {
     return;
   }
   const bool had_export_marks = state.get_cluster_version() >= kExportTokenVersion;
-  if (!had_export_marks && version >= kExportTokenVersion) {
+  if (!had_export_marks && version >= kExportTokenVersion && !forgets_clients) {
     state.set_may_lack_gateways(true);  // A removed gateway has left no record.
   }
   state.set_format_version(version);

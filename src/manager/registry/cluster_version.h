@@ -5,8 +5,10 @@
 namespace steadydisk {
 
 // Writes `version` to the catalog unless that has reached it. Once it is durable, this leader uses
-// it and announces it to the registered nodes and gateways.
-void raise_cluster_version(const LeaderContext& context, FormatVersion version);
+// it and announces it to the registered nodes and gateways. `forgets_clients` is as in
+// FinalizeUpgrade.
+void raise_cluster_version(const LeaderContext& context, FormatVersion version,
+                           bool forgets_clients = false);
 
 // Tells a node or gateway the cluster version. Call it after the check of its cluster_id.
 void send_cluster_version(const LeaderContext& context, ConnectionId id);

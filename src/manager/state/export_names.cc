@@ -144,7 +144,10 @@ void mark_names_of_upgraded_gateways(ClusterState& state) {
   for (const auto& [name, unused] : state.get_gateways()) {
     GatewayState& gateway = *state.find_gateway(name);
     if (has_export_tokens(state) && gateway.export_marks.sequence() == 0) {
-      mark_all_new_names(state, gateway);
+      // The rise sets this flag, unless it has confirmed the end of all former clients.
+      if (state.get_cluster_record().may_lack_gateways()) {
+        mark_all_new_names(state, gateway);
+      }
       commit_export_marks(state, gateway);
     }
   }

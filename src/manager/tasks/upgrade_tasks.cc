@@ -151,8 +151,10 @@ proto::UpgradeStatus assess_upgrade(const LeaderContext& context) {
 // A standby that has stopped counts as present for three more checks, so each must be seen anew.
 class FinalizeTask final : public AdminTask {
  public:
-  FinalizeTask(const AdminContext& context, uint32_t target_version)
-      : AdminTask(context, "upgrade"), target_version_(target_version) {}
+  FinalizeTask(const AdminContext& context, const proto::FinalizeUpgrade& request)
+      : AdminTask(context, "upgrade"),
+        target_version_(request.target_version()),
+        forgets_clients_(request.forget_clients()) {}
 
   Outcome advance_task(bool /*is_expired*/) override {
     const proto::UpgradeStatus status = assess_upgrade(context_);
@@ -173,7 +175,8 @@ class FinalizeTask final : public AdminTask {
         context_.get_time() < start_time_ + kConnectionTime) {
       return std::nullopt;
     }
-    raise_cluster_version(context_, static_cast<FormatVersion>(status.target_version()));
+    raise_cluster_version(context_, static_cast<FormatVersion>(status.target_version()),
+                          forgets_clients_);
     return Result<>{};
   }
 
@@ -183,6 +186,7 @@ class FinalizeTask final : public AdminTask {
 
  private:
   uint32_t target_version_;
+  bool forgets_clients_;
   Instant start_time_ = context_.get_time();
   uint64_t check_count_ = context_.control_hosts.get_check_count();
 };
@@ -206,7 +210,7 @@ void add_upgrade_status(const LeaderContext& context, proto::ClusterStatus& stat
 AdminTasks plan_upgrade_finalization(const AdminContext& context,
                                      const proto::FinalizeUpgrade& request) {
   AdminTasks tasks;
-  tasks.push_back(std::make_unique<FinalizeTask>(context, request.target_version()));
+  tasks.push_back(std::make_unique<FinalizeTask>(context, request));
   return tasks;
 }
 

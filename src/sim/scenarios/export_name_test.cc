@@ -410,10 +410,10 @@ class UpgradedExportNameTest : public ExportNameTest {
         .get_registration()
         .record_client_end();
   }
-  void finalize_upgrade() {
+  void finalize_upgrade(const std::string& arguments = "") {
     restart_manager();
     ASSERT_EQ(wait_until_healthy(), std::nullopt);
-    run_request("finalize_upgrade {}");
+    run_request("finalize_upgrade {" + arguments + "}");
   }
 };
 
@@ -442,6 +442,18 @@ TEST_F(UpgradedExportNameTest, ConfirmationDoesNotCoverAnExportThatSpansTheFinal
   lose_proxied_connection("v");
   finalize_upgrade();
   run_request("forget_clients { all_gateways: true }");
+  attach_again();
+  EXPECT_FALSE(can_connect("v"));
+}
+
+TEST_F(UpgradedExportNameTest, FinalizationWithAConfirmationMarksOnlyLaterEnds) {
+  lose_proxied_connection("v");
+  finalize_upgrade("forget_clients: true");
+  restart_manager();
+  run_request(kCreateSnapshotRequest);
+  create_and_attach("w", 1);
+  EXPECT_TRUE(can_connect("v@s"));
+  EXPECT_TRUE(can_connect("w", 1));
   attach_again();
   EXPECT_FALSE(can_connect("v"));
 }
