@@ -92,6 +92,14 @@ A gateway's sequence is zero until then, so a new leader finishes an interrupted
 An attachment that *began* below version 4 stays exposed until it ends. Its own client and the former one send the same name through the same socket, possibly from the same
 process, and 0.2.1 must be able to serve both after a rollback, so neither has a token. Refusing one refuses the running guest at its next reconnection.
 
+## The handover grant's own field
+
+Below version 4, the upper bits of `restart_count` hold the handover grant, rounded up if it is 2^23 below the grant. Version 4 has `Fence::handover_grant`, which a barrier's reply returns.
+
+- No stored fence is rewritten. The next fence converts it, and a fence without the field is decoded as before.
+- Counts start at 2^63, above every packed one. Starting at 1 would sort below a dead predecessor's delayed fence. For the fence rules this is only a higher minimum, as a higher handover grant was.
+- A gateway never answers an unpacked fence with a packed one: the frame that reports it raises the gateway's cluster version first, and the format is chosen after the reads.
+
 ## Wrong guesses
 
 - An import's assignment has no handover grant, so the first rule would have ended its session after the fence round.

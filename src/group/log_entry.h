@@ -121,9 +121,12 @@ struct Fence {
   // The reverted snapshot, also in a group that is newer. Only kept for a catalog restore.
   SnapshotEpoch volume_revert_epoch = 0;
   std::optional<RevertIntent> revert_intent;
+  // The last grant with which the volume's writer has changed. See
+  // gateway/export/handover_record.h.
+  std::optional<uint64_t> handover_grant;
 
   STEADYDISK_FIELDS(attachment, session_id, revert_epoch, volume_revert_epoch)
-  STEADYDISK_FIELDS_SINCE(4, revert_intent)
+  STEADYDISK_FIELDS_SINCE(4, handover_grant, revert_intent)
 };
 
 // The voters of `generation` have copied the clone's origin, which may be deleted from here on.

@@ -100,10 +100,12 @@ struct CommitReply {
   // Set if a Mutation is answered before it commits: a position of the primary's term, at or after
   // it, through which the log is durable on two hosts and will commit.
   LogPosition secured_position;
+  std::optional<uint64_t> handover_grant;  // Of the Fence that has `attachment`.
 
   STEADYDISK_FIELDS(group_id, member_id, request_id, position, snapshot_epoch, membership,
                     device_delay_us, timing, attachment)
   STEADYDISK_FIELDS_SINCE(2, secured_position)
+  STEADYDISK_FIELDS_SINCE(4, handover_grant)
 
   FormatVersion get_min_version() const { return secured_position.index != 0 ? 2 : 1; }
 };

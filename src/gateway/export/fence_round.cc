@@ -28,40 +28,43 @@ void FenceRound::start_reads() {
     read_attachment(next_read_index_++, 0);
   }
   if (reading_indexes_.empty()) {
-    AttachmentEpoch& planned = options_.fence.attachment;
-    planned.restart_count =
-        std::max(planned.restart_count,
-                 encode_handover_grant(options_.volume_id, planned.grant, options_.handover_grant));
+    store_handover_grant(options_.fence, options_.volume_id, options_.handover_grant,
+                         options_.versions.get_cluster_version());
     start_fences();
   }
 }
 
 void FenceRound::read_attachment(size_t index, Term previous_term) {
-  clients_[index]->commit_barrier([this, index, previous_term](AttachmentEpoch found) {
-    AttachmentEpoch& planned = options_.fence.attachment;
-    if (found.grant > planned.grant) {
-      owner_.handle_newer_attachment(found);
-      return;
-    }
-    options_.handover_grant = std::max(
-        options_.handover_grant, decode_handover_grant(options_.volume_id, found, planned.grant));
-    CommitStream& stream = clients_[index]->get_stream();
-    const Term term = stream.get_watermark().term;
-    // `found` may follow the barrier in the log, and be lost. A successor could then use a restart
-    // count at or below it, and still meet the condition. A second barrier in one term commits it.
-    const bool is_committed = term == previous_term && found == stream.get_attachment();
-    stream.set_attachment(std::max(found, kLowestCondition));
-    if (found.grant == planned.grant && !is_committed) {
-      read_attachment(index, term);
-      return;
-    }
-    if (found >= planned) {
-      count_rare_path<"gateway.restart_count_outdated">();
-      planned.restart_count = found.restart_count + 1;
-    }
-    reading_indexes_.erase(index);
-    start_reads();
-  });
+  clients_[index]->get_stream().submit(
+      Barrier{}, [this, index, previous_term](const CommitReply& reply, const Result<>&) {
+        const AttachmentEpoch found = reply.attachment.value_or(AttachmentEpoch{});
+        AttachmentEpoch& planned = options_.fence.attachment;
+        if (found.grant > planned.grant) {
+          owner_.handle_newer_attachment(found);
+          return;
+        }
+        options_.handover_grant = std::max(
+            options_.handover_grant,
+            reply.handover_grant ? *reply.handover_grant
+                                 : decode_handover_grant(options_.volume_id, found, planned.grant));
+        CommitStream& stream = clients_[index]->get_stream();
+        const Term term = stream.get_watermark().term;
+        // `found` may follow the barrier in the log, and be lost. A successor could then use a
+        // restart count at or below it, and still meet the condition. A second barrier in one term
+        // commits it.
+        const bool is_committed = term == previous_term && found == stream.get_attachment();
+        stream.set_attachment(std::max(found, kLowestCondition));
+        if (found.grant == planned.grant && !is_committed) {
+          read_attachment(index, term);
+          return;
+        }
+        if (found >= planned) {
+          count_rare_path<"gateway.restart_count_outdated">();
+          planned.restart_count = found.restart_count + 1;
+        }
+        reading_indexes_.erase(index);
+        start_reads();
+      });
 }
 
 void FenceRound::start_fences() {

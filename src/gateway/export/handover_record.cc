@@ -14,10 +14,24 @@ namespace {
 constexpr int kCounterBits = 24;
 constexpr int kHandoverGrantShift = 40;
 constexpr uint64_t kHandoverGrantLimit = uint64_t{1} << 23;
+// Exceeds every packed count, so that a predecessor's delayed fence stays below its successor's.
+constexpr uint64_t kFirstUnpackedCount = kHandoverGrantLimit << kHandoverGrantShift;
 
 uint64_t get_base_grant(uint64_t grant) { return grant - std::min(grant, kHandoverGrantLimit - 1); }
 
 }  // namespace
+
+void store_handover_grant(Fence& fence, uint64_t volume_id, uint64_t handover_grant,
+                          FormatVersion cluster_version) {
+  uint64_t& restart_count = fence.attachment.restart_count;
+  if (cluster_version >= 4 && handover_grant != 0) {
+    fence.handover_grant = handover_grant;
+    restart_count = std::max(restart_count, kFirstUnpackedCount);
+  } else {
+    restart_count = std::max(
+        restart_count, encode_handover_grant(volume_id, fence.attachment.grant, handover_grant));
+  }
+}
 
 // Release 0.1.0 copies the highest restart count that it has found to all its volumes and grants.
 // The checksum invalidates such a copy.

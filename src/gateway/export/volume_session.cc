@@ -78,7 +78,8 @@ void VolumeSession::start_fence_round(uint64_t min_restart_count) {
   const bool is_renewal = attachment_->get_state() == Attachment::State::kRenewing;
   fence_round_ = std::make_unique<FenceRound>(
       groups_.get_clients(),
-      FenceRound::Options{.fence = {{grant.number, min_restart_count}, session_id_},
+      FenceRound::Options{.versions = context_.pool.get_runtime().versions,
+                          .fence = {{grant.number, min_restart_count}, session_id_},
                           .volume_id = assignment_->header.volume_id(),
                           .handover_grant = handover_grant_,
                           .group_count = get_group_count(grant.size_bytes),

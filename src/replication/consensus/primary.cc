@@ -487,6 +487,7 @@ void Primary::send_commit_reply(const Waiter& waiter) {
   if (!waiter.is_mutation) {
     reply.membership = log.get_committed_membership();
     reply.attachment = log.get_head().fence.attachment;
+    reply.handover_grant = log.get_head().fence.handover_grant;
   } else if (waiter.threshold > log.get_commit_index()) {
     reply.secured_position = log.get_position(hedger_.get_secured_index());
   }

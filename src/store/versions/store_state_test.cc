@@ -297,6 +297,7 @@ TEST(ImageAccountTest, CoversAReplicaWithEveryOptionalField) {
       head.catalog_mark = CatalogMark{.pending_grant = PendingGrant{}};
     } else {
       head.fence.revert_intent = RevertIntent{};
+      head.fence.handover_grant = 1;
     }
     replica.metadata.restart = RestartRecord{};
     StoreState state;
@@ -311,6 +312,7 @@ TEST(ImageAccountTest, CoversEachOperation) {
       Mutation{
           .kind = Mutation::Kind::kWrite, .blocks = {0, 1}, .checksums = {0}, .doubt = Doubt{}},
       Fence{.revert_epoch = 1, .revert_intent = RevertIntent{}},
+      Fence{.revert_epoch = 1, .handover_grant = 1},
       BaseCopyEnd{},
       Membership{.spare = {1, 1}},
       SnapshotUpdate{.catalog_mark = CatalogMark{.pending_grant = PendingGrant{}}}};
