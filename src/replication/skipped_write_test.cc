@@ -207,6 +207,20 @@ TEST_F(SkippedDoubtfulWriteTest, OtherBlocksAreServedWhileTheHolderIsSilentOrLos
   expect_only_first_write_unavailable(Reason::kCorrupt);
 }
 
+TEST_F(SkippedDoubtfulWriteTest, OverwriteOfTheLostBlocksReleasesTheirPreviousVersions) {
+  corrupt_write(1, 2);
+  corrupt_write(2, 2);
+  ASSERT_NO_FATAL_FAILURE(commit_substitute_and_exchange_holders());
+  report_loss_of_member_1();
+  const StoredReplica& stored = get_member(2).get_stored();
+  ASSERT_TRUE(stored.get_applied_state().head.has_previous_indexes());
+  const uint64_t used_bytes = stored.get_used_bytes();
+  ASSERT_TRUE(write_block(3, 0, 4) && write_block(3, 1, 4));
+  world.run_for(20s);
+  EXPECT_FALSE(stored.get_applied_state().head.has_previous_indexes());
+  EXPECT_LE(stored.get_used_bytes(), used_bytes - 2 * kBlockSize);
+}
+
 TEST_F(SkippedDoubtfulWriteTest, TornWriteIsUndoneOnceTheHolderReturns) {
   tear_write_under_older_release(1);
   tear_write_under_older_release(2);

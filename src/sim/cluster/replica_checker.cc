@@ -1,5 +1,6 @@
 #include "sim/cluster/replica_checker.h"
 
+#include <algorithm>
 #include <map>
 
 #include "group/layout.h"
@@ -16,6 +17,27 @@ std::string format_replica(const ReplicaSummary& replica) {
                      replica.versions.size());
 }
 
+// A member that has stored its own substitute for a doubtful write retains the previous version for
+// as long as that write is lost. `other` has those contents in its substitute instead.
+std::vector<BlockVersion> list_shared_versions(const ReplicaSummary& replica,
+                                               const GroupHead& other) {
+  std::vector<BlockVersion> versions = replica.versions;
+  for (const BlockVersion& lost : replica.lost_versions) {
+    const BlockNumber block = lost.blocks.first;
+    const std::optional<LogIndex> index = replica.state.head.find_previous_index(lost.index, block);
+    if (!index || other.find_previous_index(lost.index, block) ||
+        std::ranges::any_of(replica.state.snapshots, [&](const SnapshotCut& cut) {
+          return cut.index >= *index && cut.index < lost.index;
+        })) {
+      continue;
+    }
+    std::erase_if(versions, [&](const BlockVersion& version) {
+      return version.blocks.first == block && version.index == *index;
+    });
+  }
+  return versions;
+}
+
 Violation compare_replica(const ReplicaSummary& replica, const ReplicaSummary& reference) {
   const Membership& membership = replica.state.head.membership;
   if (membership.is_joint() || !contains_member(membership.voters, replica.member_id)) {
@@ -27,7 +49,9 @@ Violation compare_replica(const ReplicaSummary& replica, const ReplicaSummary& r
   }
   if (replica.state.head.position != reference.state.head.position ||
       replica.state.snapshots != reference.state.snapshots ||
-      replica.versions != reference.versions || replica.lost_versions != reference.lost_versions) {
+      list_shared_versions(replica, reference.state.head) !=
+          list_shared_versions(reference, replica.state.head) ||
+      replica.lost_versions != reference.lost_versions) {
     return fmt::format("{} differs from {}", format_replica(replica), format_replica(reference));
   }
   return std::nullopt;

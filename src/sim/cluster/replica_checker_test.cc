@@ -32,6 +32,22 @@ TEST_F(ReplicaCheckerTest, RejectsADifferentVersion) {
   EXPECT_THAT(compare_replicas(replicas), Optional(HasSubstr("differs")));
 }
 
+TEST_F(ReplicaCheckerTest, AcceptsOnlyAnExtraVersionThatTheDoubtOfALostWriteNames) {
+  const BlockVersion previous{.blocks = {7, 1}, .index = 1};
+  replicas[2].versions.push_back(previous);
+  replicas[2].state.head.doubtful_writes.push_back(
+      {.position = {1, 2}, .blocks = previous.blocks, .doubt = {.previous_indexes = {1}}});
+  EXPECT_THAT(compare_replicas(replicas), Optional(HasSubstr("differs")));
+  for (ReplicaSummary& replica : replicas) {
+    replica.lost_versions = {{.blocks = previous.blocks, .index = 2}};
+  }
+  EXPECT_EQ(compare_replicas(replicas), std::nullopt);
+  for (ReplicaSummary& replica : replicas) {
+    replica.state.snapshots = {{.index = previous.index}};
+  }
+  EXPECT_THAT(compare_replicas(replicas), Optional(HasSubstr("differs")));
+}
+
 TEST_F(ReplicaCheckerTest, RejectsAnUnrepairedVersion) {
   replicas[1].corrupt_version_count = 1;
   EXPECT_THAT(compare_replicas(replicas), Optional(HasSubstr("corrupt_version_count=1")));
