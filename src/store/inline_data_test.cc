@@ -127,8 +127,11 @@ TEST_F(InlineDataTest, SlotIsNotReusedDuringItsWriteBack) {
 
 TEST_F(InlineDataTest, ReplayKeepsLaterEntryInTheSameSlots) {
   const uint64_t slot = release_inline_slots();
-  // This payload is too large for an inline record.
-  store->set_node_metadata(std::string(2000, 'x'));
+  // The device becomes too fast for inline records.
+  disk.get_options().latency = {10us, 10us};
+  for (BlockNumber first = 100; first < 260; first += 4) {
+    commit_operation(make_write({first, 4}, 1));
+  }
   commit_operation(make_write({0, 2}, 2));
   ASSERT_EQ(find_slot(0, 2), slot);
   persist_applied_entries();
@@ -204,24 +207,38 @@ TEST_F(InlineDataTest, RecordWithAGarbledBlockIsDamage) {
   }
 }
 
-// The share of 10,000 evenly spaced 8 KiB batches that are inline, in percent.
-int measure_inline_percent(InlinePolicy& policy, Instant& now, Duration interval,
-                           Duration latency) {
-  int inline_count = 0;
-  for (int count = 0; count < 10'000; ++count, now += interval) {
-    inline_count += policy.decide_batch(now, 100, 2) ? 1 : 0;
-    policy.record_latency(latency);
+// The share of 10,000 evenly spaced batches that are inline, in percent.
+class InlinePolicyTest : public testing::Test {
+ protected:
+  int measure_inline_percent(Duration interval, Duration latency, size_t block_count = 2,
+                             size_t bulk_block_count = 0) {
+    int inline_count = 0;
+    for (int count = 0; count < 10'000; ++count, now += interval) {
+      inline_count += policy.decide_batch(now, block_count, bulk_block_count) ? 1 : 0;
+      policy.record_latency(latency);
+    }
+    return inline_count / 100;
   }
-  return inline_count / 100;
-}
 
-TEST(InlinePolicyTest, NeedsLightLoadAndSlowDurableWrites) {
   InlinePolicy policy;
   Instant now;
-  EXPECT_GE(measure_inline_percent(policy, now, 400us, 200us), 99);
-  EXPECT_EQ(measure_inline_percent(policy, now, 133us, 200us), 0);
-  EXPECT_GE(measure_inline_percent(policy, now, 1ms, 200us), 95);
-  EXPECT_EQ(measure_inline_percent(policy, now, 1ms, 30us), 0);
+};
+
+TEST_F(InlinePolicyTest, NeedsSlowDurableWrites) {
+  EXPECT_GE(measure_inline_percent(1ms, 200us), 99);
+  EXPECT_EQ(measure_inline_percent(1ms, 30us), 0);
+}
+
+TEST_F(InlinePolicyTest, PausesUnderHeavyLoad) {
+  EXPECT_GE(measure_inline_percent(400us, 200us), 99);
+  EXPECT_LE(measure_inline_percent(100us, 200us, 32), 1);
+  EXPECT_GE(measure_inline_percent(1ms, 200us), 95);
+}
+
+TEST_F(InlinePolicyTest, BulkWriterLeavesSmallBatchesInline) {
+  EXPECT_GE(measure_inline_percent(10ms, 200us, 32, 32), 99);
+  EXPECT_EQ(measure_inline_percent(100us, 200us, 32, 32), 0);
+  EXPECT_TRUE(policy.decide_batch(now, 2, 0));
 }
 
 }  // namespace

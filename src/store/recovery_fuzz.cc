@@ -39,7 +39,7 @@ void recover_input(std::span<const std::byte> input) {
   superblock.log_end = count_pages(frame.size());
 
   const std::vector<std::byte> inline_data(parameters.inline_block_count %
-                                           (kMaxInlineBlockCount + 1) * kBlockSize);
+                                           (kMaxTransferBlocks + 1) * kBlockSize);
   SimulatedDisk::Image image;
   store_blocks(image, geometry.checkpoint_log.first_block,
                encode_pages(frame, PassMark{}, superblock.last_page_hash));

@@ -8,7 +8,6 @@ namespace {
 // Recovers stores of an older release, which wrote each record in parallel with its data.
 class TornWriteTest : public StoreFixture {
  protected:
-  // Above kMaxInlineBlockCount.
   static constexpr uint32_t kWriteBlocks = 8;
 
   void append_write(uint64_t seed) {

@@ -6,7 +6,6 @@ namespace {
 
 class WriteOrderTest : public StoreFixture {
  protected:
-  // Above kMaxInlineBlockCount.
   static constexpr uint32_t kWriteBlocks = 12;
 
   // Frees every other slot, so that the next write has enough parts for a shared flush.

@@ -99,16 +99,17 @@ Checkpointer::Urgency Checkpointer::get_urgency() const {
   if (!checkpoint_ && (frames_.empty() || frames_.front().journal_end > durable_position_)) {
     return Urgency::kNone;
   }
-  const uint64_t used_quarters =
-      4 * (durable_position_ - superblock_.journal_start) / geometry_.journal.block_count;
-  if (is_blocking_ || used_quarters >= 3 ||
+  // Pacing ends well before the journal is too full for inline records.
+  const uint64_t used_eighths =
+      8 * (durable_position_ - superblock_.journal_start) / geometry_.journal.block_count;
+  if (is_blocking_ || used_eighths >= 4 ||
       queued_bytes_ >= kUnpacedQueueCheckpoints * max_checkpoint_bytes_) {
     return Urgency::kBlocking;
   }
-  if (used_quarters == 2 || queued_bytes_ >= kOverdueQueueCheckpoints * max_checkpoint_bytes_) {
+  if (used_eighths == 3 || queued_bytes_ >= kOverdueQueueCheckpoints * max_checkpoint_bytes_) {
     return Urgency::kOverdue;
   }
-  return checkpoint_ || is_checkpoint_requested_ || used_quarters == 1 ||
+  return checkpoint_ || is_checkpoint_requested_ || used_eighths == 2 ||
                  queued_bytes_ >= max_checkpoint_bytes_
              ? Urgency::kDue
              : Urgency::kNone;

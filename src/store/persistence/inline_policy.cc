@@ -10,20 +10,32 @@ namespace {
 
 // A device with power-loss protection is faster, and would only wear.
 constexpr Duration kMinLatency = 100us;
-constexpr size_t kMaxPayloadSize = 1024;
-constexpr Duration kTimePerBlock = kBlockSize * 40ns;  // 25 MB/s.
-constexpr Duration kMaxLightBacklog = 10ms;
-// Light load is recognized at most this long after heavy load has ended.
+constexpr Duration kSlowLatency = 2ms;
+// These rates bound the added wear, and leave the device's bandwidth to a heavier load.
+constexpr Duration kTimePerSmallBlock = kBlockSize * 40ns;  // 25 MB/s.
+constexpr Duration kTimePerBulkBlock = kBlockSize * 40ns;   // 25 MB/s.
+// Covers the burst that follows a stall.
+constexpr Duration kMaxInlineBacklog = 50ms;
+// Inlining resumes at most this long after a heavier load has ended.
 constexpr Duration kMaxBacklog = 200ms;
+
+// Returns whether the blocks are within the rate.
+bool add_to_backlog(Instant& end_time, Instant now, size_t block_count, Duration time_per_block) {
+  const Duration backlog = std::max(end_time, now) - now;
+  end_time =
+      now + std::min(backlog + static_cast<int64_t>(block_count) * time_per_block, kMaxBacklog);
+  return block_count == 0 || backlog <= kMaxInlineBacklog;
+}
 
 }  // namespace
 
-bool InlinePolicy::decide_batch(Instant now, size_t payload_size, size_t block_count) {
-  const Duration backlog = std::max(backlog_end_time_, now) - now;
-  backlog_end_time_ =
-      now + std::min(backlog + static_cast<int64_t>(block_count) * kTimePerBlock, kMaxBacklog);
-  return backlog <= kMaxLightBacklog && mean_latency_ >= kMinLatency &&
-         block_count <= kMaxInlineBlockCount && payload_size <= kMaxPayloadSize;
+bool InlinePolicy::decide_batch(Instant now, size_t block_count, size_t bulk_block_count) {
+  const bool is_small_rate_low = add_to_backlog(small_backlog_end_time_, now,
+                                                block_count - bulk_block_count, kTimePerSmallBlock);
+  const bool is_bulk_rate_low =
+      add_to_backlog(bulk_backlog_end_time_, now, bulk_block_count, kTimePerBulkBlock);
+  return (is_small_rate_low || mean_latency_ >= kSlowLatency) && is_bulk_rate_low &&
+         mean_latency_ >= kMinLatency && block_count <= kMaxInlineBlockCount;
 }
 
 }  // namespace steadydisk

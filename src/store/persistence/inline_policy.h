@@ -7,19 +7,23 @@
 namespace steadydisk {
 
 // Decides which batches carry a copy of their data in the journal record. Such a batch is durable
-// after one device write instead of two, but writes its data twice. That pays only for a small
-// batch on a lightly loaded device whose durable writes are slow. See journal/inline-data.md.
+// after one device write instead of two, but writes its data twice. Batches complete in order, so
+// that pays only while nearly all of them are inline. See journal/one-device-write.md.
 class InlinePolicy {
  public:
-  // Call once for each batch with data.
-  bool decide_batch(Instant now, size_t payload_size, size_t block_count);
+  // A larger entry is bulk data, whose latency is mostly its transfer.
+  static constexpr size_t kMaxSmallEntryBlocks = 8;
+
+  // Call once for each batch with data. `bulk_block_count` is part of `block_count`.
+  bool decide_batch(Instant now, size_t block_count, size_t bulk_block_count);
   // The time that the durable write of a batch's record took.
   void record_latency(Duration latency) { mean_latency_ += (latency - mean_latency_) / 8; }
 
  private:
   Duration mean_latency_{};
-  // When the data so far would have been written at the highest rate that counts as light load.
-  Instant backlog_end_time_;
+  // When the data so far would have been written at the highest rate that is inlined.
+  Instant small_backlog_end_time_;
+  Instant bulk_backlog_end_time_;
 };
 
 }  // namespace steadydisk

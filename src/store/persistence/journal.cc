@@ -67,6 +67,7 @@ void Journal::commit_change(Change change, Commit commit) {
   if (const std::span<const Slot> slots = get_payload_slots(change); !slots.empty()) {
     append_slot_writes(slots, *encoder.get_payload(), batch.data_writes);
     batch.slot_count += slots.size();
+    batch.bulk_slot_count += slots.size() > InlinePolicy::kMaxSmallEntryBlocks ? slots.size() : 0;
     batch.has_partial_copy |= std::holds_alternative<change::SavePartialCopy>(change);
     size += slots.size() * kBlockSize;
   }
@@ -136,18 +137,21 @@ void Journal::collect_pending_slots(std::vector<Slot>& slots) const {
   }
 }
 
+bool Journal::decide_inlining(const Batch& batch) {
+  // Ordinary records fill the last quarter more slowly, so that no batch waits for a checkpoint.
+  const uint64_t required_position =
+      batch.position + count_journal_blocks(batch.payload.size(), batch.slot_count, batch.version) +
+      ring_.block_count / 4;
+  return inline_policy_.decide_batch(loop_.get_time(), batch.slot_count, batch.bulk_slot_count) &&
+         required_position <= checkpointer_.get_journal_limit() && !batch.has_partial_copy &&
+         batch.version >= kJournalParityVersion;
+}
+
 void Journal::seal_batch() {
   open_batch_.version = state_.get_format_version();
   if (open_batch_.slot_count > 0) {
     previous_slot_count_ = open_batch_.slot_count;
-    // Inline records fill the journal three times faster, which must not make a batch wait.
-    const bool has_spare_blocks =
-        open_batch_.position + ring_.block_count * 3 / 8 <= checkpointer_.get_journal_limit();
-    open_batch_.is_inline =
-        inline_policy_.decide_batch(loop_.get_time(), open_batch_.payload.size(),
-                                    open_batch_.slot_count) &&
-        has_spare_blocks && !open_batch_.has_partial_copy &&
-        open_batch_.version >= kJournalParityVersion;
+    open_batch_.is_inline = decide_inlining(open_batch_);
   }
   const uint64_t block_count =
       count_journal_blocks(open_batch_.payload.size(),

@@ -52,6 +52,7 @@ class Journal {
     std::vector<std::byte> payload;
     std::vector<BlockWrite> data_writes;
     size_t slot_count = 0;  // Of `data_writes`.
+    size_t bulk_slot_count = 0;
     std::vector<Slot> released_slots;
     size_t pending_bytes = 0;
     uint64_t position = 0;
@@ -68,6 +69,7 @@ class Journal {
     Callback<> on_durable;
   };
 
+  bool decide_inlining(const Batch& batch);
   void seal_batch();
   bool should_hold_open_batch() const;
   void submit_batches();

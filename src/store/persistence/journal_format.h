@@ -45,7 +45,7 @@ struct JournalRecord {
   uint64_t durable_position = 0;  // As passed to encode_journal_record().
 };
 
-inline constexpr size_t kMaxInlineBlockCount = 4;
+inline constexpr size_t kMaxInlineBlockCount = 128;
 // A record of an older version has further copies of its payload instead of parity.
 inline constexpr FormatVersion kJournalParityVersion = 4;
 
