@@ -1,4 +1,3 @@
-#include "simio/expected_failure.h"
 #include "store/store_fixture.h"
 
 namespace steadydisk {
@@ -80,14 +79,9 @@ TEST_F(BlockStoreTest, CongestedDeviceGetsLargerBatchesWithABoundedWait) {
     world.run_for(kInterval);
     longest_wait = std::max<Duration>(longest_wait, (block + 1 - durable_count) * kInterval);
   }
-  world.run_for(2 * kLatency);
-  // The data and the record are written in sequence, which adds one write to these targets.
-  run_expected_failure([&] {
-    EXPECT_LT(longest_wait, kLatency * 3 / 2);
-    EXPECT_EQ(durable_count, kEntryCount);
-  });
+  // At the oldest format version, the data and the record are written in sequence.
   EXPECT_LT(longest_wait, kLatency + kLatency * 3 / 2);
-  world.run_for(kLatency);
+  world.run_for(3 * kLatency);
   EXPECT_EQ(durable_count, kEntryCount);
   // A batch for each entry would take two writes each.
   EXPECT_LT(disk.get_statistics().write_count - write_count, kEntryCount / 2);

@@ -132,6 +132,7 @@ TEST_F(InlineDataTest, ReplayKeepsLaterEntryInTheSameSlots) {
   for (BlockNumber first = 100; first < 260; first += 4) {
     commit_operation(make_write({first, 4}, 1));
   }
+  commit_operation(make_write({300, 2}, 1));  // The allocator expects a batch of the last size.
   commit_operation(make_write({0, 2}, 2));
   ASSERT_EQ(find_slot(0, 2), slot);
   persist_applied_entries();
@@ -207,6 +208,45 @@ TEST_F(InlineDataTest, RecordWithAGarbledBlockIsDamage) {
   }
 }
 
+// A store of `storm`, whose journal has 48 MiB.
+class InlineLoadTest : public StoreFixture {
+ protected:
+  InlineLoadTest() : StoreFixture(uint64_t{6} << 30) { raise_format_version(); }
+
+  // Writes 8 KiB at each `interval`, and returns the longest wait for durability.
+  Duration measure_longest_wait(uint32_t write_count, Duration interval) {
+    commit_operation(make_write({0, 2}, 1));
+    store->probe_device();  // It renews the lease.
+    Duration longest_wait{};
+    for (uint32_t count = 0; count < write_count; ++count) {
+      EXPECT_TRUE(append_operation(make_write({count % 4096 * 2, 2}, 1)));
+      store->sync([&, start_time = world.get_elapsed_time()] {
+        longest_wait = std::max(longest_wait, world.get_elapsed_time() - start_time);
+        get_replica().apply_next_entry();
+      });
+      world.run_for(interval);
+    }
+    sync_store();
+    return longest_wait;
+  }
+};
+
+TEST_F(InlineLoadTest, CongestedDeviceGetsLargerBatchesWithOneWriteEach) {
+  constexpr Duration kLatency = 4ms;
+  disk.get_options().latency = {kLatency, kLatency};
+  const uint64_t write_count = disk.get_statistics().write_count;
+  EXPECT_LT(measure_longest_wait(200, 100us), kLatency * 3 / 2);
+  // A batch for each entry would take a record and a write-back.
+  EXPECT_LT(disk.get_statistics().write_count - write_count, 2 * 200 / 3);
+}
+
+TEST_F(InlineLoadTest, CheckpointsOfASlowDeviceKeepUpWith120MegabytesASecond) {
+  constexpr Duration kLatency = 5300us;
+  disk.get_options() = {.latency = {kLatency, kLatency}, .time_per_byte = 1ns};
+  EXPECT_LT(measure_longest_wait(30'000, 66us), kLatency * 3 / 2);
+  EXPECT_GT(store->get_journal_sequence(), 4 * geometry.journal.block_count);
+}
+
 // The share of 10,000 evenly spaced batches that are inline, in percent.
 class InlinePolicyTest : public testing::Test {
  protected:
@@ -230,7 +270,7 @@ TEST_F(InlinePolicyTest, NeedsSlowDurableWrites) {
 }
 
 TEST_F(InlinePolicyTest, PausesUnderHeavyLoad) {
-  EXPECT_GE(measure_inline_percent(400us, 200us), 99);
+  EXPECT_GE(measure_inline_percent(50us, 200us), 99);
   EXPECT_LE(measure_inline_percent(100us, 200us, 32), 1);
   EXPECT_GE(measure_inline_percent(1ms, 200us), 95);
 }

@@ -5,9 +5,39 @@
 
 namespace steadydisk {
 
-// Flips a bit in each slot that holds the test data of `block` and `seed`. Returns their number.
+// Changes the journal's copies of the test data `block`, and keeps their sectors valid, so that a
+// recovery does not repair the slots. Returns whether it found any.
+inline bool corrupt_inline_copies(SimulatedDisk& disk, const Buffer& block) {
+  constexpr size_t kSectorSize = SimulatedDisk::kSectorSize;
+  SimulatedDisk::Image image = disk.get_image();
+  const Result<Superblock> superblock = decode_superblock(disk.get_durable_block(0).get_bytes());
+  const BlockRing ring = superblock ? Geometry(superblock->block_count).journal : BlockRing{};
+  bool has_copy = false;
+  for (uint64_t position = 0; position < ring.block_count; ++position) {
+    Buffer& contents = image.at(ring.get_block(position));
+    contents = Buffer::copy_from(contents.get_bytes());
+    for (size_t offset = 0; offset < kBlockSize; offset += kSectorSize) {
+      const auto sector = contents.get_bytes().subspan(offset, kSectorSize);
+      if (std::ranges::equal(sector.last(kSectorSize / 2),
+                             block.get_bytes().first(kSectorSize / 2))) {
+        sector.back() ^= std::byte{1};
+        const uint64_t hash = compute_hash(sector.subspan(sizeof(uint64_t)), superblock->store_id);
+        std::memcpy(sector.data(), &hash, sizeof(hash));
+        has_copy = true;
+      }
+    }
+  }
+  if (has_copy) {
+    disk.restore_image(std::move(image));
+  }
+  return has_copy;
+}
+
+// Corrupts each stored copy of the test data of `block` and `seed`. Returns the number of slots,
+// or 1 if only the journal has the data.
 inline int corrupt_test_data(SimulatedDisk& disk, BlockNumber block, uint64_t seed) {
   const Buffer data = make_test_data({block, 1}, seed);
+  const bool is_inline = corrupt_inline_copies(disk, data);
   int slot_count = 0;
   for (const auto& [slot, contents] : SimulatedDisk::Image(disk.get_image())) {
     if (std::ranges::equal(contents.get_bytes(), data.get_bytes())) {
@@ -15,7 +45,7 @@ inline int corrupt_test_data(SimulatedDisk& disk, BlockNumber block, uint64_t se
       ++slot_count;
     }
   }
-  return slot_count;
+  return std::max(slot_count, is_inline ? 1 : 0);
 }
 
 // Rewrites the superblocks and the journal with kParallelWriteGenerationBit. The records from

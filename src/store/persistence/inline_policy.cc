@@ -10,10 +10,9 @@ namespace {
 
 // A device with power-loss protection is faster, and would only wear.
 constexpr Duration kMinLatency = 100us;
-constexpr Duration kSlowLatency = 2ms;
 // These rates bound the added wear, and leave the device's bandwidth to a heavier load.
-constexpr Duration kTimePerSmallBlock = kBlockSize * 40ns;  // 25 MB/s.
-constexpr Duration kTimePerBulkBlock = kBlockSize * 40ns;   // 25 MB/s.
+constexpr Duration kTimePerSmallBlock = kBlockSize * 5ns;  // 200 MB/s.
+constexpr Duration kTimePerBulkBlock = kBlockSize * 40ns;  // 25 MB/s.
 // Covers the burst that follows a stall.
 constexpr Duration kMaxInlineBacklog = 50ms;
 // Inlining resumes at most this long after a heavier load has ended.
@@ -34,8 +33,8 @@ bool InlinePolicy::decide_batch(Instant now, size_t block_count, size_t bulk_blo
                                                 block_count - bulk_block_count, kTimePerSmallBlock);
   const bool is_bulk_rate_low =
       add_to_backlog(bulk_backlog_end_time_, now, bulk_block_count, kTimePerBulkBlock);
-  return (is_small_rate_low || mean_latency_ >= kSlowLatency) && is_bulk_rate_low &&
-         mean_latency_ >= kMinLatency && block_count <= kMaxInlineBlockCount;
+  return is_small_rate_low && is_bulk_rate_low && mean_latency_ >= kMinLatency &&
+         block_count <= kMaxInlineBlockCount;
 }
 
 }  // namespace steadydisk
