@@ -4,8 +4,8 @@ import nbd
 
 from faults.history import BLOCK_SIZE, encode_block
 from support.cluster import MIB, wait_until
+from support.journal import destroy_inline_copies
 
-# Too large for the journal to hold a second copy.
 WRITE_BYTES = 8 * BLOCK_SIZE
 
 
@@ -27,6 +27,7 @@ def test_volume_serves_and_the_missing_node_ends_the_doubt(make_cluster):
         wait_until(lambda: encode_block(0, 0, 2) in store_path.read_bytes(), "the write is stored")
         wait_until(lambda: cluster.get_status()["health"] == "unavailable", "no quorum is up")
         cluster.kill_processes(primary, "gateway-0", "manager-0")
+    destroy_inline_copies(store_path, encode_block(0, 0, 2))
     with store_path.open("r+b") as store:
         store.seek(store.read().index(encode_block(0, 0, 2)) + 100)
         store.write(b"corrupt")

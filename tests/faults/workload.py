@@ -17,7 +17,7 @@ class Workload(NamedTuple):
 
 WORKLOADS = {
     "mixed": Workload(),
-    # A store writes a batch of up to 16 KiB inline.
+    # Each write is a batch of its own.
     "lone": Workload(clients_per_volume=1, mean_think_seconds=0.01, block_counts=(1, 2, 2, 4)),
     # Ten or more device writes share a flush.
     "bursts": Workload(clients_per_volume=1, queue_depth=128, mean_think_seconds=0.05),

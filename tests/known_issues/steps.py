@@ -10,6 +10,7 @@ import nbd
 
 from known_issues.expectations import STALL_SECONDS
 from support.cluster import BINARY, MIB, run_steadydisk, wait_until
+from support.journal import destroy_inline_copies
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.spares import list_groups, wait_for_spares
@@ -115,6 +116,7 @@ def get_store_path(cluster: ProcessCluster, name: str) -> Path:
 
 def corrupt_data(cluster: ProcessCluster, name: str, prefix: bytes) -> int:
     """Flips a bit after each occurrence of `prefix` in the node's store, and returns the count."""
+    destroy_inline_copies(get_store_path(cluster, name), prefix)
     count = 0
     with get_store_path(cluster, name).open("r+b") as file, mmap.mmap(file.fileno(), 0) as store:
         while (offset := store.find(prefix)) >= 0:

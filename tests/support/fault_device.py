@@ -13,6 +13,7 @@ import pytest
 
 from support.cluster import run_steadydisk
 from support.fault_device_server import BLOCK_BYTES
+from support.journal import get_journal_blocks
 
 
 class FaultDevice:
@@ -28,7 +29,7 @@ class FaultDevice:
         block_count = size_bytes // BLOCK_BYTES
         self.all_blocks = range(block_count)
         self.superblocks = range(32)
-        self.journal = range(32, 32 + min(max(block_count // 128, 64), 32768))
+        self.journal = get_journal_blocks(block_count)
         self.checkpoint_log = range(self.journal.stop, self.journal.stop
                                     + max(block_count // 48, min(block_count // 8, 4096)))
         self.slots = range(self.checkpoint_log.stop, block_count)
