@@ -3,8 +3,8 @@
  * docs/model.md describes the abstractions.
  *
  * Parameters: MAX_TERM and MAX_INDEX (each at most 4), and optionally MAX_WRITE_INDEX.
- * Features: REPLACED_MEMBER=0..2, WITH_FENCE, WITH_OLD_DISK, WITHOUT_WRITES, WITH_SPARE, and
- * WITH_DAMAGED_TAIL, which combines only with WITH_SPARE.
+ * Features: REPLACED_MEMBER=0..2, WITH_FENCE, WITH_OLD_DISK, WITHOUT_WRITES, WITH_SPARE,
+ * WITH_RESERVATION, and WITH_DAMAGED_TAIL, which combines only with WITH_SPARE.
  */
 
 #include "quorum.pml"
@@ -75,6 +75,12 @@
 #define LATER_COMMIT_GIVES_NO_FLOOR 70
 #define JOINT_WAIVER_NEEDS_BETTER_LOG 71
 #define SECURING_NEEDS_TWO_RACKS 72
+#define PROMISE_NEEDS_RESERVATION 73
+#define RESTART_ADOPTS_RESERVED_TERM 74
+#define RESERVATION_AWAITS_ALL_VOTERS 75
+#define WITNESS_CAN_VOTE 76
+#define ANSWER_REPORTS_RESERVED_TERM 77
+#define HEDGE_FLOOR_COVERS_RESERVED_TERM 78
 
 #define HIGHER(left, right) ((left) > (right) -> (left) : (right))
 
@@ -107,8 +113,8 @@ byte durable_position[MEMBER_COUNT];
 
 /* Volatile state. */
 #define NO_MEMBER MEMBER_COUNT
-/* Set while the primary still leads. A restart probe can raise a promise to MAX_TERM + 1. */
-byte term_primary[MAX_TERM + 2] = NO_MEMBER;
+/* Set while the primary still leads. A restart probe can raise a promise to MAX_TERM + 2. */
+byte term_primary[MAX_TERM + 3] = NO_MEMBER;
 byte vote_mask[MEMBER_COUNT]; /* Nonzero for a candidate. */
 byte confirmed_vote_mask[MEMBER_COUNT];
 byte commit_position[MEMBER_COUNT];
@@ -144,7 +150,11 @@ byte forgotten_vote_mask[MEMBER_COUNT];
 /* The restart check of each member that may have forgotten an entry that it had confirmed. */
 byte hedge_answer_mask[MEMBER_COUNT]; /* Nonzero until hedge_floor is known. */
 byte hedge_floor[MEMBER_COUNT];
-#define MAY_PARTICIPATE(member) (!HAS_BIT(probing_mask, member) && hedge_answer_mask[member] == 0)
+/* Nonzero until a restarted member has adopted its reserved term, or has found it unused. */
+byte reservation_answer_mask[MEMBER_COUNT];
+#define MAY_PARTICIPATE(member) \
+  (!HAS_BIT(probing_mask, member) && hedge_answer_mask[member] == 0 && \
+   reservation_answer_mask[member] == 0)
 #define VOTE_FLOOR(member) HIGHER(DISK_FLOOR(member), hedge_floor[member])
 #else
 #define MAY_PARTICIPATE(member) (!HAS_BIT(probing_mask, member))
@@ -312,14 +322,21 @@ inline start_election() {
   }
 }
 
+#define MAY_GRANT_VOTE(candidate) \
+  (vote_mask[candidate] != 0 && candidate != _pid && MAY_PARTICIPATE(_pid) && \
+   HAS_BIT(VOTERS(VERSION(durable_position[candidate])), _pid) && \
+   promised_term[candidate] >= promised_term[_pid] && \
+   RULE(ONE_VOTE_PER_TERM, promised_term[candidate] != promised_term[_pid]) && \
+   RULE(VOTE_COMPARES_LOGS, BACKUP_POSITION(candidate) >= LAST_POSITION(_pid)) && \
+   RULE(VOTE_RESPECTS_FLOOR, BACKUP_POSITION(candidate) >= VOTE_FLOOR(_pid)))
+
+#ifdef WITH_RESERVATION
+#include "log_reservation.pml"
+#endif
+
 inline grant_vote(candidate) {
   d_step {
-    vote_mask[candidate] != 0 && candidate != _pid && MAY_PARTICIPATE(_pid) &&
-    HAS_BIT(VOTERS(VERSION(durable_position[candidate])), _pid) &&
-    promised_term[candidate] >= promised_term[_pid] &&
-    RULE(ONE_VOTE_PER_TERM, promised_term[candidate] != promised_term[_pid]) &&
-    RULE(VOTE_COMPARES_LOGS, durable_position[candidate] >= LAST_POSITION(_pid)) &&
-    RULE(VOTE_RESPECTS_FLOOR, durable_position[candidate] >= VOTE_FLOOR(_pid)) ->
+    MAY_GRANT_VOTE(candidate) ->
     printf("member=%d votes for candidate=%d\n", _pid, candidate);
     promise_term(_pid, promised_term[candidate]);
     vote_mask[candidate] = vote_mask[candidate] | BIT(_pid);
@@ -353,18 +370,19 @@ inline become_primary() {
   d_step {
     HAS_VOTES(_pid, vote_mask[_pid]) &&
     (!NEEDS_CONFIRMATION(_pid) || HAS_VOTES(_pid, confirmed_vote_mask[_pid] | BIT(_pid))) &&
-    INDEX(durable_position[_pid]) < MAX_INDEX ->
+    INDEX(BACKUP_POSITION(_pid)) < MAX_INDEX ->
     printf("member=%d leads term=%d\n", _pid, promised_term[_pid]);
     check_new_primary();
 #ifdef WITH_DAMAGED_TAIL
     inherit_damaged_entry();
 #endif
-    head = durable_position[_pid];
+    head = BACKUP_POSITION(_pid);
     for (ordinal : 0 .. INDEX(head)) {
       entry_term[POSITION(promised_term[_pid], ordinal)] = entry_term[POSITION(TERM(head), ordinal)]
     }
 #ifdef WITH_SPARE
     leave_promise_unsynced();
+    received_position[_pid] = 0;
 #endif
     clear_votes(_pid);
     term_primary[promised_term[_pid]] = _pid;
@@ -403,6 +421,7 @@ inline restore_old_disk(term, index) {
     }
 #ifdef WITH_SPARE
     hedged_position[_pid] = 0;
+    reservation_answer_mask[_pid] = 0;
     start_hedge_check();
 #endif
     has_rolled_back = true;
@@ -436,6 +455,14 @@ inline end_probe_round() {
   answer_mask = probing_mask
 }
 
+#ifdef WITH_RESERVATION
+#define REPORTED_TERM(voter) \
+  (RULE(ANSWER_REPORTS_RESERVED_TERM, reservation_answer_mask[voter] == 0) -> \
+   promised_term[voter] : RESERVED_TERM(voter))
+#else
+#define REPORTED_TERM(voter) promised_term[voter]
+#endif
+
 /* Any member may answer repeatedly, but a round awaits only the voters of the best log. */
 inline probe_voter(voter) {
   d_step {
@@ -452,8 +479,8 @@ inline probe_voter(voter) {
 #endif
     vote_floor = HIGHER(LAST_POSITION(voter), vote_floor);
     if
-    :: promised_term[voter] > highest_term ->
-       highest_term = promised_term[voter];
+    :: REPORTED_TERM(voter) > highest_term ->
+       highest_term = REPORTED_TERM(voter);
        primary_answer_mask = 0
     :: else -> primary_answer_mask = primary_answer_mask & ~BIT(voter)
     fi;
@@ -558,6 +585,12 @@ end:
   :: restore_tail()
   :: answer_repair()
   :: d_step { check_undone_write() }
+#endif
+#ifdef WITH_RESERVATION
+  :: start_reserved_election()
+  :: adopt_reserved_term()
+  FOR_EACH_MEMBER(grant_reserved_vote)
+  FOR_EACH_MEMBER(ask_promised_term)
 #endif
 #ifdef WITH_SPARE
   :: restart_voter()

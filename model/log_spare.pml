@@ -59,6 +59,29 @@ byte durable_term[MEMBER_COUNT]; /* Nonzero if the promise is unsynced. H2 cover
 #endif
 byte restart_count;
 
+#ifndef UNRESERVED_MEMBER
+#define UNRESERVED_MEMBER NO_MEMBER
+#endif
+#ifdef WITH_RESERVATION
+#define HAS_RESERVATION(member) ((member) != UNRESERVED_MEMBER)
+#else
+#define HAS_RESERVATION(member) false
+#endif
+#define STORED_TERM(member) \
+  (durable_term[member] != 0 -> durable_term[member] : promised_term[member])
+#define RESERVED_TERM(member) \
+  (STORED_TERM(member) + (HAS_RESERVATION(member) && STORED_TERM(member) <= MAX_TERM))
+/* The highest term in which a restarted voter can have confirmed an entry. */
+#define CONFIRMED_TERM \
+  (IS_REMOVED(HEDGE_FLOOR_COVERS_RESERVED_TERM) -> STORED_TERM(_pid) : RESERVED_TERM(_pid))
+
+/* A restart of `member` would ask `witness`, which has promised `term` too. */
+#define IS_RESERVED(member, term, witness) \
+  (RULE(PROMISE_NEEDS_RESERVATION, (term) <= RESERVED_TERM(member)) && \
+   durable_position[member] != 0 && VERSION(LAST_POSITION(member)) != JOINT && \
+   VERSION(LAST_POSITION(member)) == VERSION(durable_position[member]) && \
+   HAS_BIT(VOTERS(VERSION(durable_position[member])), witness))
+
 #define IS_INTACT(member) (!has_rolled_back || !HAS_BIT(unverified_mask, member))
 
 hidden byte receipt_mask, hedged_mask, active_spare;
@@ -78,9 +101,9 @@ inline end_hedging(member) {
 /* A candidate that wins without its own vote leads before its promise is durable. */
 inline leave_promise_unsynced() {
   durable_term[_pid] =
-    (IS_HEDGED_TERM(promised_term[_pid]) &&
+    (durable_term[_pid] == 0 && IS_HEDGED_TERM(promised_term[_pid]) &&
      HAS_QUORUM(vote_mask[_pid] & ~BIT(_pid), VERSION(durable_position[_pid])) ->
-     promised_term[_pid] - 1 : 0)
+     promised_term[_pid] - 1 : durable_term[_pid])
 }
 
 #define IS_MEMBERSHIP_DURABLE(member, position) \
@@ -151,7 +174,8 @@ inline clear_obsolete_hedges(primary) {
 inline answer_received(term, index) {
   d_step {
     (term == promised_term[_pid] ||
-     (term > promised_term[_pid] && IS_REMOVED(RECEIPT_NEEDS_DURABLE_PROMISE)) ||
+     (term > promised_term[_pid] &&
+      RULE(RECEIPT_NEEDS_DURABLE_PROMISE, IS_RESERVED(_pid, term, term_primary[term]))) ||
      (term < promised_term[_pid] && IS_REMOVED(RECEIPT_RESPECTS_PROMISE))) &&
     MAY_HEDGE(term, index) && !IS_PRIMARY(_pid) && MAY_PARTICIPATE(_pid) &&
     IS_MEMBERSHIP_DURABLE(_pid, POSITION_IN_TERM(term, index)) &&
@@ -160,7 +184,7 @@ inline answer_received(term, index) {
     clear_votes(_pid);
     if
     :: term > promised_term[_pid] ->
-       durable_term[_pid] = promised_term[_pid];
+       durable_term[_pid] = STORED_TERM(_pid);
        promised_term[_pid] = term
     :: else
     fi;
@@ -306,14 +330,17 @@ inline start_hedge_check() {
 inline restart_voter() {
   d_step {
     restart_count < MAX_RESTART_COUNT &&
-    (LAST_POSITION(_pid) != durable_position[_pid] || hedge_floor[_pid] != 0) ->
+    (LAST_POSITION(_pid) != durable_position[_pid] || hedge_floor[_pid] != 0 ||
+     durable_term[_pid] != 0) ->
 #if MAX_RESTART_COUNT < 255
     restart_count++;
 #endif
     printf("member=%d restarts and forgets its unsynced entries\n", _pid);
-    head = (durable_term[_pid] != 0 -> durable_term[_pid] : promised_term[_pid]);
+    head = STORED_TERM(_pid);
     end_role(_pid);
     promised_term[_pid] = head;
+    reservation_answer_mask[_pid] =
+      (RULE(RESTART_ADOPTS_RESERVED_TERM, !HAS_RESERVATION(_pid)) -> 0 : BIT(_pid));
     if
     :: MAY_NEED_HEDGE_FLOOR -> start_hedge_check()
     :: else
@@ -436,7 +463,7 @@ inline ask_commit_position() {
 inline ask_primary(voter) {
   d_step {
     HAS_NO_ANSWER && IS_INTACT(_pid) && IS_PRIMARY(voter) &&
-    RULE(RESTART_IGNORES_OLD_PRIMARY, promised_term[voter] >= promised_term[_pid]) ->
+    RULE(RESTART_IGNORES_OLD_PRIMARY, promised_term[voter] >= CONFIRMED_TERM) ->
     printf("member=%d takes the last position of primary=%d\n", _pid, voter);
     receive_restart_probe(voter);
     head = LAST_POSITION(voter);
@@ -475,7 +502,7 @@ inline ask_vote_floor(voter) {
 
 inline seal_spare() {
   active_spare = CHECKED_SPARE;
-  head = (IS_INTACT(_pid) -> promised_term[_pid] : first_round_term) + 1;
+  head = (IS_INTACT(_pid) -> CONFIRMED_TERM : first_round_term) + 1;
   head = (IS_REMOVED(RESTART_SEALS_SPARE) -> 0 : head);
   printf("member=%d seals spare=%d with term=%d\n", _pid, active_spare, head);
   spare_promised_term[active_spare] = HIGHER(spare_promised_term[active_spare], head)

@@ -340,7 +340,18 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         Edit("replication/consensus/backup.cc", "context_.log.is_membership_durable()", "true"),
     ],
     "receipt_before_durable_promise": [
-        Edit("replication/consensus/backup.cc", "context_.promises.is_promise_durable()", "true"),
+        Edit("replication/consensus/backup.cc",
+             "context_.is_promise_recoverable(request.header.sender)", "true"),
+    ],
+    "restart_ignores_reserved_term": [
+        Edit("replication/recovery/restart_check.h", "= context_.promises.get_reserved_term()",
+             "= 0"),
+    ],
+    "reservation_ends_with_one_answer": [
+        Edit(RESTART_CHECK, "all_of(witnesses_", "any_of(witnesses_"),
+    ],
+    "hedge_floor_ignores_reserved_term": [
+        Edit(HEDGE_FLOOR, "promises.get_reserved_term()", "promises.get_promised_term()"),
     ],
     "restart_probe_keeps_receipts": [
         Edit("replication/consensus/primary.cc", "hedger_.discard_backup_replies();", ""),
@@ -418,6 +429,12 @@ UNIT_TESTS: dict[str, UnitTest] = {
         "replication_test", "SpareTest.BackupConfirmsNothingBeforeItsMembershipIsDurable"),
     "receipt_before_durable_promise": UnitTest(
         "replication_test", "SpareTest.BackupConfirmsNothingBeforeItsPromiseIsDurable"),
+    "restart_ignores_reserved_term": UnitTest(
+        "replication_test", "ReservedTermWithoutSpareTest.TermThatNoDeviceHasStoredIsNotReused"),
+    "reservation_ends_with_one_answer": UnitTest(
+        "replication_test", "ReservedTermWithoutSpareTest.TermThatNoDeviceHasStoredIsNotReused"),
+    "hedge_floor_ignores_reserved_term": UnitTest(
+        "replication_test", "*.MemberDoesNotFollowTheOldPrimaryWithoutTheWitnessAndTheSpare/*"),
     "restart_probe_keeps_receipts": UnitTest(
         "replication_test", "SpareTest.RestartProbeDiscardsTheConfirmation"),
     "hedge_floor_ignores_hedged_positions": UnitTest(

@@ -73,10 +73,12 @@ struct ReplicaMetadata {
   LogPosition hedged_position;
   // The member may have applied an entry that its group dropped, so its gaps must never close.
   bool has_unverified_history = false;
+  // The voter may use a promise up to this term before that is durable.
+  Term reserved_term = 0;
 
   STEADYDISK_FIELDS(promised_term, gaps, fill, restart, base_cursor, label, unrepaired_blocks)
   STEADYDISK_FIELDS_SINCE(2, is_spare, hedged_position)
-  STEADYDISK_FIELDS_SINCE(4, has_unverified_history)
+  STEADYDISK_FIELDS_SINCE(4, has_unverified_history, reserved_term)
 };
 
 }  // namespace steadydisk

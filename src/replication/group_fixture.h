@@ -48,6 +48,10 @@ class GroupFixture : public testing::Test {
 
   TestMember& get_member(NodeId id) { return members_.at(id); }
   const ReplicaStatus& get_status(NodeId id) { return get_member(id).get_status(); }
+  // A takeover of this term needs the member's device.
+  Term get_reserved_term(NodeId id) {
+    return std::max(get_status(id).term, get_member(id).get_stored().get_metadata().reserved_term);
+  }
   const IntervalSet& get_gaps(NodeId id) { return get_member(id).get_stored().get_metadata().gaps; }
   bool wait_until_complete(NodeId id) {
     return world.run_until([&] { return get_status(id).is_complete; }, 20s);

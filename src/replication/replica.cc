@@ -275,7 +275,8 @@ void Replica::handle_message(ChannelId channel, const RestartQuery& query) {
   RestartReply reply{
       .header = context_.make_header(sender.id),
       .nonce = query.nonce,
-      .promised_term = metadata.promised_term,
+      .promised_term = std::max(metadata.promised_term,
+                                restart_check_ ? restart_check_->get_reserved_term() : 0),
       .is_primary = primary_ != nullptr,
       .can_vote = may_participate(),
       .is_rolled_back = metadata.restart && metadata.restart->is_rolled_back,
@@ -386,7 +387,8 @@ void Replica::handle_message(ChannelId channel, const VoteRequest& request) {
     reply.is_granted = request.term == context_.get_promised_term() &&
                        context_.primary_hint == request.header.sender;
   }
-  if (!reply.is_granted) {
+  if (!reply.is_granted ||
+      (request.is_term_reserved && context_.is_promise_recoverable(request.header.sender))) {
     context_.node.transport.send_reply(channel, reply);
     return;
   }
@@ -520,6 +522,9 @@ LogPosition Replica::get_vote_floor() const {
 }
 
 void Replica::update_roles() {
+  if (context_.node.runtime.versions.get_cluster_version() > kPreviousVersion) {
+    context_.promises.enable_reservation();
+  }
   if (restart_check_) {
     update_restart_check();
   }

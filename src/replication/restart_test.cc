@@ -161,7 +161,7 @@ TEST_F(RestartTest, UnprobedCandidateCannotWinWithAVoteFromBeforeARollback) {
     }
     return std::holds_alternative<AppendReply>(message);
   };
-  send_operation(3, Barrier{}, get_status(3).term);
+  send_operation(3, Barrier{}, get_reserved_term(1));
   world.run_for(50ms);
   ASSERT_TRUE(delayed_request);
 

@@ -322,7 +322,7 @@ TEST_F(SpareTest, BackupConfirmsNothingBeforeItsMembershipIsDurable) {
 
 TEST_F(SpareTest, BackupConfirmsNothingBeforeItsPromiseIsDurable) {
   set_hanging({2});
-  ASSERT_TRUE(elect_primary(3));
+  ASSERT_TRUE(commit_operation(3, Barrier{}, get_reserved_term(2)));
   isolated_ids = {1};
   EXPECT_FALSE(write_block(3, 0, 2));
   EXPECT_EQ(count_spare_entries(), 1);
@@ -400,7 +400,7 @@ TEST_F(SpareTest, VoterThatMissedItsSparesDeletionRestartsInALaterJointConfigura
   deliver_all_messages();
   restart_members({3});
   world.run_for(1s);
-  ASSERT_TRUE(elect_primary(2));
+  ASSERT_TRUE(commit_operation(2, Barrier{}, get_status(3).term));
   expect_seed_on_members(2, {2, 4});
 }
 
@@ -478,7 +478,7 @@ TEST_F(SpareTest, FinalConfigurationWaitsForTheCommitOfAHedgedWrite) {
 
 TEST_F(SpareTest, SealOfALaggingVoterMakesTheSpareOfferANewerTerm) {
   isolated_ids = {3};
-  ASSERT_TRUE(elect_primary(2));
+  ASSERT_TRUE(commit_operation(2, Barrier{}, get_reserved_term(3)));
   isolated_ids = {1, 3};
   ASSERT_FALSE(write_block(2, 0, 2));
   isolated_ids = {2};

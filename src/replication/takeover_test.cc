@@ -93,7 +93,7 @@ TEST_F(TakeoverTest, OneTermIsReplacedOnlyOnce) {
 TEST_F(TakeoverTest, AVoteIsGrantedOnlyOnceItIsDurable) {
   get_member(1).lose_power();
   get_member(3).get_disk().set_hanging(true);
-  EXPECT_FALSE(elect_primary(2));
+  EXPECT_FALSE(commit_operation(2, Barrier{}, get_reserved_term(3)));
   EXPECT_FALSE(get_status(2).is_primary);
   get_member(3).get_disk().set_hanging(false);
   EXPECT_TRUE(world.run_until([&] { return get_status(2).is_primary; }, 1s));

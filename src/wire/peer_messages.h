@@ -162,8 +162,11 @@ struct VoteRequest {
   Term term = 0;
   LogPosition last_position;
   bool is_confirmation = false;  // Sent after a quorum has voted, in a joint configuration.
+  // The sender's own promise survives its restart, so the receiver may vote from its reservation.
+  bool is_term_reserved = false;
 
   STEADYDISK_FIELDS(header, term, last_position, is_confirmation)
+  STEADYDISK_FIELDS_SINCE(4, is_term_reserved)
 };
 
 struct VoteReply {

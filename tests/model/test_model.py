@@ -9,6 +9,7 @@ import pytest
 MODEL_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "model"
 
 SPARE = "log.pml WITH_SPARE UNTIL_LAST_ELECTION"
+RESERVATION = "log.pml WITH_SPARE WITH_RESERVATION"
 
 # A configuration is a model file and its preprocessor definitions.
 CONFIGURATIONS = {
@@ -51,6 +52,14 @@ CONFIGURATIONS = {
     ),
     "spare_upgrade": f"{SPARE} MAX_TERM=2 MAX_INDEX=3 WITH_SPARE_CHANGE WITHOUT_FIRST_SPARE",
     "spare_old_disk": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_OLD_DISK",
+    "reservation": f"{RESERVATION} MAX_TERM=2 MAX_INDEX=1 HEDGED_TERM=2",
+    "reservation_unsynced_log": f"{RESERVATION} MAX_TERM=2 MAX_INDEX=2 MAX_RESTART_COUNT=1",
+    "reservation_three_terms": (
+        f"{SPARE} WITH_RESERVATION MAX_TERM=3 MAX_INDEX=1 HEDGED_TERM=2 MAX_RESTART_COUNT=1"
+    ),
+    "reservation_upgrade": (
+        f"{RESERVATION} MAX_TERM=2 MAX_INDEX=1 HEDGED_TERM=2 UNRESERVED_MEMBER=1"
+    ),
     "old_spare": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_OLD_SPARE",
     "spare_damaged_tail": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_DAMAGED_TAIL",
 }
@@ -58,6 +67,9 @@ CONFIGURATIONS = {
 # A full search of these takes too long or too much memory, but a counterexample is found early.
 COUNTEREXAMPLE_CONFIGURATIONS = CONFIGURATIONS | {
     "damaged_tail_three_terms": "log.pml MAX_TERM=3 MAX_INDEX=3 WITH_DAMAGED_TAIL",
+    "reservation_old_disk": (
+        f"{RESERVATION} MAX_TERM=2 MAX_INDEX=1 HEDGED_TERM=0 WITH_OLD_DISK MAX_RESTART_COUNT=1"
+    ),
     "spare_fence": f"{SPARE} MAX_TERM=2 MAX_INDEX=2 WITH_FENCE",
     "spare_finished_change": (
         f"{SPARE} MAX_TERM=2 MAX_INDEX=3 WITH_SPARE_CHANGE MAX_RESTART_COUNT=1"
@@ -166,6 +178,12 @@ RULE_CONFIGURATIONS = {
     "REPORT_COVERS_SUSPENDED_ENTRIES": "spare_damaged_tail",
     "UNDO_AWAITS_SPARE": "spare_doubtful_write",
     "RELEASED_ENTRY_IS_NOT_LACKING": "spare_doubtful_write",
+    "PROMISE_NEEDS_RESERVATION": "reservation_upgrade",
+    "RESTART_ADOPTS_RESERVED_TERM": "reservation",
+    "RESERVATION_AWAITS_ALL_VOTERS": "reservation",
+    "WITNESS_CAN_VOTE": "reservation",
+    "ANSWER_REPORTS_RESERVED_TERM": "reservation_old_disk",
+    "HEDGE_FLOOR_COVERS_RESERVED_TERM": "reservation_three_terms",
     "SKIP_AWAITS_COMMIT": "gaps",
     "SKIP_APPLIES_DURABLE_ENTRIES": "gaps",
     "READ_CHECKS_GAPS": "gaps",

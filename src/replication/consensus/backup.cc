@@ -172,7 +172,8 @@ void Backup::handle_hedge(ChannelId channel, const HedgeRequest& request) {
   HedgeReply reply{context_.make_header(request.header.sender.id), request.term, request.round,
                    HedgeReply::Status::kReceived, index};
   // After a restart, the member must know which spare to seal, and above which term.
-  if (context_.promises.is_promise_durable() && context_.log.is_membership_durable()) {
+  if (context_.is_promise_recoverable(request.header.sender) &&
+      context_.log.is_membership_durable()) {
     context_.node.transport.send_reply(channel, reply);
   }
   reply.status = HedgeReply::Status::kDurable;

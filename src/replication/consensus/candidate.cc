@@ -106,6 +106,7 @@ void Candidate::request_votes(Term term) {
       context_.log.get_last_index(), minimum_position_.index);
   nonce_ = 0;
   term_ = term;
+  is_term_reserved_ = context_.is_promise_recoverable(context_.self);
   votes_.clear();
   confirmations_.clear();
   send_vote_requests(/*is_confirmation=*/false);
@@ -115,8 +116,9 @@ void Candidate::request_votes(Term term) {
 void Candidate::send_vote_requests(bool is_confirmation) {
   for (const Member& voter : context_.list_other_voters()) {
     context_.node.transport.send_to_peer(
-        voter.node_id, VoteRequest{context_.make_header(voter.id), term_,
-                                   context_.log.get_last_position(), is_confirmation});
+        voter.node_id,
+        VoteRequest{context_.make_header(voter.id), term_, context_.log.get_last_position(),
+                    is_confirmation, is_term_reserved_});
   }
 }
 
@@ -160,8 +162,8 @@ void Candidate::release_requests_soon() {
 // A confirmation follows the promises of a quorum, so its restart check still finds term_.
 bool Candidate::has_won() const {
   const bool is_joint = context_.log.get_head().membership.is_joint();
-  return term_ != 0 &&
-         has_quorum(is_joint ? confirmations_ : votes_, context_.promises.is_promise_durable());
+  return term_ != 0 && has_quorum(is_joint ? confirmations_ : votes_,
+                                  is_term_reserved_ || context_.promises.is_promise_durable());
 }
 
 bool Candidate::has_quorum(const std::map<MemberId, bool>& answers, bool has_own_vote) const {

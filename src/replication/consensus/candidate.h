@@ -35,7 +35,7 @@ class Candidate {
   void request_votes(Term term);
   void handle_vote_reply(const VoteReply& reply);
 
-  // The member's own vote counts only once its promise is durable.
+  // The member's own vote counts only once its promise is recoverable.
   bool has_won() const;
   std::vector<HeldRequest> take_held_requests();
   // Refuses the held requests, and names `hint` as the member to ask next.
@@ -70,6 +70,7 @@ class Candidate {
   std::map<MemberId, bool> pre_votes_;
 
   Term term_ = 0;
+  bool is_term_reserved_ = false;  // The member's promise was recoverable before any vote.
   std::map<MemberId, bool> votes_;
   std::map<MemberId, bool> confirmations_;
 };

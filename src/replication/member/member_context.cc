@@ -12,6 +12,14 @@ MemberContext::MemberContext(NodeContext& node_context, StoredReplica& stored_re
       group_id(stored.get_group_id()),
       self{stored.get_member_id(), node.node_id} {}
 
+// A restart check drops a reservation after asking only the voters of the stored membership.
+bool MemberContext::is_promise_recoverable(const Member& witness) const {
+  const Membership& membership = log.get_head().membership;
+  return promises.is_promise_durable() ||
+         (promises.is_promise_reserved() && !get_metadata().restart && !membership.is_joint() &&
+          log.is_membership_durable() && contains_member(membership.voters, witness.id));
+}
+
 std::vector<Member> MemberContext::list_other_voters() const {
   std::vector<Member> members = log.get_head().membership.list_all_voters();
   std::erase(members, self);

@@ -34,6 +34,8 @@ struct MemberContext {
     stored.set_metadata(std::move(metadata));
   }
   Term get_promised_term() const { return promises.get_promised_term(); }
+  // True if the member would keep its promise in a restart, given that `witness` has made it too.
+  bool is_promise_recoverable(const Member& witness) const;
 
   PeerHeader make_header(MemberId receiver_id) const { return {group_id, receiver_id, self}; }
   // The voters of the newest membership, without this member.

@@ -84,7 +84,19 @@ void RestartCheck::handle_probe_reply(const RestartReply& reply) {
     add_contact(voter);
   }
   has_primary_answered_probe_ |= reply.is_primary;
+  if (have_all_witnesses_answered()) {
+    reserved_term_ = 0;
+  }
   update_decision();
+}
+
+// A damaged tail can hide the membership that names the witness. A witness that cannot vote may
+// have forgotten the promise too.
+bool RestartCheck::have_all_witnesses_answered() const {
+  return context_.get_metadata().restart->damaged_position == LogPosition{} &&
+         std::ranges::all_of(witnesses_, [&](const Member& witness) {
+           return answers_.last_answers.contains(witness.id);
+         });
 }
 
 void RestartCheck::handle_seal_reply(const SealReply& reply) {

@@ -25,7 +25,7 @@ HedgeFloor::HedgeFloor(MemberContext& context)
     : context_(context),
       nonce_(context.node.runtime.get_random("hedge_floor").draw_bits()),
       membership_(find_stored_membership(context.stored)),
-      confirmed_term_(context.get_promised_term()),
+      confirmed_term_(context.promises.get_reserved_term()),
       stored_position_(context.stored.get_log_tail().empty()
                            ? context.log.get_last_position()
                            : context.stored.get_log_tail().back().position) {}

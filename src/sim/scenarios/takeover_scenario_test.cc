@@ -1,5 +1,4 @@
 #include "sim/scenarios/cluster_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -16,8 +15,7 @@ TEST_P(TakeoverScenarioTest, WriteDoesNotWaitForTheStalledDeviceOfASurvivor) {
   voters[0]->get_process().set_paused(true);
   voters[GetParam()]->get_disk().set_hanging(true);
   start_write(0, 3);
-  const bool is_timely = world.run_until([&] { return pending_count == 0; }, 10ms);
-  run_expected_failure([&] { EXPECT_TRUE(is_timely); });
+  EXPECT_TRUE(world.run_until([&] { return pending_count == 0; }, 10ms));
   voters[GetParam()]->get_disk().set_hanging(false);
   EXPECT_TRUE(wait_for_requests());
   EXPECT_EQ(acknowledged_seeds[0], 3);
