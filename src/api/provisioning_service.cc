@@ -21,6 +21,7 @@ void convert_volume(const proto::VolumeInfo& info, v1::Volume& volume) {
   volume.set_used_bytes(info.used_bytes());
   volume.set_snapshot_count(info.snapshot_count());
   volume.set_nbd_export(info.nbd_export());
+  volume.set_vhost_user_socket(info.vhost_user_socket());
   volume.set_copy_source(info.copy().snapshot());
 }
 
@@ -47,6 +48,7 @@ void fill_response(const proto::AdminReply& reply, v1::Volume& response) {
 void fill_response(const proto::AdminReply& reply, v1::AttachVolumeResponse& response) {
   for (const proto::ExportInfo& info : reply.exports()) {
     response.set_nbd_export(info.nbd_export());
+    response.set_vhost_user_socket(info.vhost_user_socket());
     response.set_is_plain_name_refused(info.is_plain_name_refused());
   }
 }

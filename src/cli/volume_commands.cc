@@ -23,6 +23,7 @@ struct VolumeArguments {
   bool forgets_clients = false;
   bool if_not_exists = false;
   bool if_exists = false;
+  bool prints_libvirt_xml = false;
   std::optional<uint64_t> iops;
   std::optional<uint64_t> bandwidth;
 };
@@ -64,15 +65,22 @@ Result<> run_attach(const CommandContext& context, const VolumeArguments& argume
   return context.send_request(std::move(request)).map([&](const proto::AdminReply& reply) {
     print_plain_name_warnings(reply);
     Json exports = Json::object();
+    Json sockets = Json::object();
     std::string lines;
     for (const proto::ExportInfo& info : reply.exports()) {
       if (!info.nbd_export().empty()) {
         exports[info.name()] = info.nbd_export();
         lines += fmt::format("NBD export: {}\n", info.nbd_export());
       }
+      if (!info.vhost_user_socket().empty()) {
+        sockets[info.name()] = info.vhost_user_socket();
+        lines += fmt::format("vhost-user socket: {}\n", info.vhost_user_socket());
+      }
     }
     if (context.is_json) {
-      print_json({{"attached", arguments.names}, {"nbd_exports", exports}});
+      print_json({{"attached", arguments.names},
+                  {"nbd_exports", exports},
+                  {"vhost_user_sockets", sockets}});
     } else {
       print_changed_names(/*is_json=*/false, "attached", arguments.names, "volume");
       fmt::print("{}", lines);
@@ -177,6 +185,9 @@ Result<> run_show(const CommandContext& context, const VolumeArguments& argument
     return tl::unexpected(reply.error());
   }
   for (const proto::VolumeInfo& volume : reply->volumes()) {
+    if (arguments.prints_libvirt_xml) {
+      return print_libvirt_xml(volume, context.is_json);
+    }
     if (context.is_json) {
       print_json(convert_to_json(volume));
       continue;
@@ -194,8 +205,10 @@ Result<> run_show(const CommandContext& context, const VolumeArguments& argument
     }
     std::vector<TableRow> details = make_limit_rows(volume.limits());
     for (TableRow row : {TableRow{"NBD export:", volume.nbd_export()},
+                         TableRow{"vhost-user socket:", volume.vhost_user_socket()},
                          TableRow{"Migrating to:", volume.standby_gateway()},
-                         TableRow{"Destination's export:", volume.standby_nbd_export()}}) {
+                         TableRow{"Destination's export:", volume.standby_nbd_export()},
+                         TableRow{"Destination's socket:", volume.standby_vhost_user_socket()}}) {
       if (!row.back().empty()) {
         details.push_back(std::move(row));
       }
@@ -235,6 +248,8 @@ void add_volume_commands(CLI::App& group, CommandContext& context) {
   for (CLI::App* command : {&show, &resize}) {
     command->add_option("NAME", arguments->name)->required()->check(name_validator);
   }
+  show.add_flag("--libvirt-xml", arguments->prints_libvirt_xml,
+                "Print the <disk> element of an attached volume");
   add_size_option(resize, "--size", arguments->size_bytes, "The new size")->required();
   join.add_option("--consistency-group", arguments->consistency_group, "It need not exist yet")
       ->type_name("GROUP")

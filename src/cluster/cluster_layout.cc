@@ -234,11 +234,23 @@ std::filesystem::path ClusterLayout::get_pid_path(ProcessId id) const {
   return directory_ / "run" / (id.get_name() + ".pid");
 }
 
-std::filesystem::path ClusterLayout::get_socket_directory() const {
-  if ((directory_ / "gateway-999.sock").native().size() < sizeof(sockaddr_un::sun_path)) {
+std::filesystem::path ClusterLayout::select_socket_directory(size_t relative_path_bytes) const {
+  if ((directory_ / "").native().size() + relative_path_bytes < sizeof(sockaddr_un::sun_path)) {
     return directory_;
   }
   return fmt::format("/tmp/steadydisk-{}-{}", manifest_.host, manifest_.first_port);
+}
+
+std::filesystem::path ClusterLayout::get_socket_directory() const {
+  return select_socket_directory(std::string_view("gateway-999.sock").size());
+}
+
+std::filesystem::path ClusterLayout::get_vhost_user_root() const {
+  return select_socket_directory(/*relative_path_bytes=*/64);
+}
+
+std::filesystem::path ClusterLayout::get_vhost_user_directory(ProcessId id) const {
+  return get_vhost_user_root() / (id.get_name() + ".vhost");
 }
 
 std::filesystem::path ClusterLayout::get_nbd_socket_path(ProcessId id) const {

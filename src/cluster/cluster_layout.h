@@ -74,9 +74,13 @@ class ClusterLayout {
   std::filesystem::path get_pid_path(ProcessId id) const;
   // The cluster's directory, or one in /tmp if that is too long for a Unix socket's path.
   std::filesystem::path get_socket_directory() const;
+  // The parent of each get_vhost_user_directory(), which leaves room for a name and a token.
+  std::filesystem::path get_vhost_user_root() const;
+  std::filesystem::path get_vhost_user_directory(ProcessId id) const;
   std::filesystem::path get_nbd_socket_path(ProcessId id) const;
 
  private:
+  std::filesystem::path select_socket_directory(size_t relative_path_bytes) const;
   ClusterLayout(std::filesystem::path directory, ClusterManifest manifest)
       : directory_(std::move(directory)), manifest_(std::move(manifest)) {}
 

@@ -51,7 +51,8 @@ Result<FileDescriptor> lock_cluster(const std::filesystem::path& directory) {
 }
 
 Result<> prepare_socket_directory(const ClusterLayout& layout) {
-  const std::filesystem::path path = layout.get_socket_directory();
+  // The NBD sockets have shorter paths, so they are either here or in the cluster's directory.
+  const std::filesystem::path path = layout.get_vhost_user_root();
   if (path == layout.get_directory()) {
     return {};
   }
@@ -172,10 +173,11 @@ Result<> stop_processes(const ClusterLayout& layout, const std::vector<ProcessId
       for (const char* suffix : {"", ".clients", ".clients.spare"}) {
         std::filesystem::remove(layout.get_nbd_socket_path(id) += suffix, ignored_error);
       }
+      std::filesystem::remove_all(layout.get_vhost_user_directory(id), ignored_error);
     }
   }
-  if (layout.get_socket_directory() != layout.get_directory()) {
-    std::filesystem::remove(layout.get_socket_directory(), ignored_error);
+  if (layout.get_vhost_user_root() != layout.get_directory()) {
+    std::filesystem::remove(layout.get_vhost_user_root(), ignored_error);
   }
   return {};
 }
@@ -262,6 +264,7 @@ std::vector<ClusterProcess> LocalCluster::list_processes() const {
     }
     if (id.role == ProcessRole::kGateway) {
       entry.nbd_socket = layout_->get_nbd_socket_path(id);
+      entry.vhost_user_directory = layout_->get_vhost_user_directory(id);
     }
   }
   return processes;

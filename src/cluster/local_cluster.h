@@ -22,6 +22,7 @@ struct ClusterProcess {
   std::optional<pid_t> pid;  // Unset unless the process exists. A paused process exists.
   std::optional<std::filesystem::path> data_directory;
   std::optional<std::filesystem::path> nbd_socket;
+  std::optional<std::filesystem::path> vhost_user_directory;
   std::filesystem::path log_file;
 };
 

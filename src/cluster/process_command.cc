@@ -46,6 +46,7 @@ toml::table make_daemon_config(const ClusterLayout& layout, ProcessId id) {
   table.insert("data_directory", layout.get_data_directory(id).string());
   if (id.role == ProcessRole::kGateway) {
     table.insert("nbd_socket", layout.get_nbd_socket_path(id).string());
+    table.insert("vhost_user_directory", layout.get_vhost_user_directory(id).string());
     return table;
   }
   table.insert("listen", layout.get_address(id));

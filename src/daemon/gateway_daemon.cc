@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "daemon/vhost_user_service.h"
 #include "frontend/nbd/ledger/ledger_service.h"
 #include "frontend/nbd/server.h"
 #include "frontend/nbd/start_tls_network.h"
@@ -14,6 +15,7 @@
 #include "posix/files.h"
 #include "uring/atomic_state_file.h"
 #include "uring/name_cache.h"
+#include "uring/socket_address.h"
 
 namespace steadydisk {
 namespace {
@@ -26,6 +28,15 @@ bool is_socket_inherited() {
 
 std::string get_nbd_socket_address(const std::filesystem::path& path) {
   return is_socket_inherited() ? "descriptor:3" : "unix:" + path.string();
+}
+
+std::filesystem::path find_bound_path(const std::filesystem::path& nbd_socket) {
+  SocketAddress address;
+  const bool is_inherited =
+      is_socket_inherited() &&
+      getsockname(3, reinterpret_cast<sockaddr*>(&address.storage), &address.size) == 0 &&
+      address.is_unix();
+  return is_inherited ? std::filesystem::path(address.get_unix_path()) : nbd_socket;
 }
 
 // Only root can write the directory of systemd's socket, so the unit provides another under /run.
@@ -107,6 +118,8 @@ void GatewayDaemon::add_settings(SettingTable& table) {
   table.add_setting("nbd_socket", nbd_socket,
                     "Path of the NBD socket; default: nbd.sock in the data directory");
   table.add_setting("nbd_listen", nbd_tcp_address, "HOST:PORT for NBD over TCP, with TLS");
+  table.add_setting("vhost_user_directory", vhost_user_directory,
+                    "Directory of the vhost-user sockets; default: beside the NBD socket");
   daemon.add_settings(table);
 }
 
@@ -142,6 +155,8 @@ Result<> GatewayDaemon::run_daemon() {
   ledger_options.client_file = &client_file;
   LedgerService ledger(runtime, std::move(ledger_options));
   gateway.client_tracker = &ledger;
+  const VhostUserService vhost_user(vhost_user_directory, find_bound_path(nbd_socket));
+  gateway.vhost_user_directory = vhost_user.get_directory();
   const auto service =
       start_gateway(runtime, state_file, gateway, (*process)->make_fatal_error_handler());
   nbd::StartTlsNetwork start_tls_network((*process)->get_transport());
@@ -159,6 +174,8 @@ Result<> GatewayDaemon::run_daemon() {
       return listening;
     }
   }
+  const auto vhost_user_server =
+      vhost_user.start_server((*process)->get_loop(), runtime.versions, *service);
   Timer watchdog(runtime.loop);
   restart_watchdog(watchdog);
   spdlog::info("starting gateway {} on {}", gateway.name, (*server)->get_address());

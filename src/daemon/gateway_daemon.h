@@ -10,6 +10,7 @@ struct GatewayDaemon {
   std::filesystem::path data_directory;
   std::filesystem::path nbd_socket;
   std::string nbd_tcp_address;
+  std::filesystem::path vhost_user_directory;
   GatewayOptions gateway{.name = get_hostname(), .location = describe_process_location()};
 
   void add_settings(SettingTable& table);

@@ -19,9 +19,13 @@ class Volume : public BlockDevice, public ChangeSource, public ExportLease {};
 
 class VolumeDirectory {
  public:
-  // `token` is empty if the volume was detached. It opens the export from cluster version 4 on.
-  using AttachmentHandler =
-      std::function<void(const std::string& volume_name, std::optional<ExportToken> token)>;
+  struct AttachmentChange {
+    std::string export_name;  // "VOLUME:TOKEN", which opens the export from cluster version 4 on.
+    bool is_attached = false;
+    // While a copy exists, the manager is not told that the attachment is ready.
+    std::shared_ptr<void> reference;
+  };
+  using AttachmentHandler = std::function<void(const AttachmentChange&)>;
 
   virtual ~VolumeDirectory() = default;
 

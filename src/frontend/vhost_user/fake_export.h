@@ -18,7 +18,8 @@ class FakeDirectory final : public VolumeDirectory {
   };
 
   std::vector<std::string> list_names() const override { return {}; }
-  std::shared_ptr<void> subscribe_to_attachments(AttachmentHandler /*on_change*/) override {
+  std::shared_ptr<void> subscribe_to_attachments(AttachmentHandler on_change) override {
+    on_attachment_change = std::move(on_change);
     return nullptr;
   }
   Result<std::unique_ptr<Volume>> open_volume(const std::string& name) override {
@@ -46,6 +47,7 @@ class FakeDirectory final : public VolumeDirectory {
   }
   size_t get_handle_count() const { return handles_.size(); }
 
+  AttachmentHandler on_attachment_change;
   std::vector<std::byte> bytes;
   ExportToken token = 0x1122334455667788;  // A change ends the open handles.
   std::deque<PendingRequest> requests;

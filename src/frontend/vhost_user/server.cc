@@ -9,15 +9,16 @@ Server::Server(UringEventLoop& loop, VolumeDirectory& directory,
       sockets_(loop, std::move(socket_directory),
                [this](const std::string& export_name, FileDescriptor socket) {
                  accept_connection(export_name, std::move(socket));
-               }) {}
+               }),
+      subscription_(directory.subscribe_to_attachments(
+          [this](const auto& change) { apply_change(change); })) {}
 
-void Server::set_attached(const std::string& export_name, bool is_attached,
-                          const std::shared_ptr<void>& reference) {
-  const std::string volume(get_plain_name(export_name));
+void Server::apply_change(const VolumeDirectory::AttachmentChange& change) {
+  const std::string volume(get_plain_name(change.export_name));
   size_t& attachment_count = attachment_counts_[volume];
-  is_attached ? ++attachment_count : --attachment_count;
-  sockets_.set_listening(export_name, is_attached, reference);
-  sockets_.set_listening(volume, attachment_count > 0, reference);
+  change.is_attached ? ++attachment_count : --attachment_count;
+  sockets_.set_listening(change.export_name, change.is_attached, change.reference);
+  sockets_.set_listening(volume, attachment_count > 0, change.reference);
   if (attachment_count == 0) {
     attachment_counts_.erase(volume);
   }

@@ -20,10 +20,8 @@ class Server {
   Server(UringEventLoop& loop, VolumeDirectory& directory, std::filesystem::path socket_directory,
          const QueueScheduler::Limits& limits = {});
 
-  void set_attached(const std::string& export_name, bool is_attached,
-                    const std::shared_ptr<void>& reference);
-
  private:
+  void apply_change(const VolumeDirectory::AttachmentChange& change);
   void accept_connection(const std::string& export_name, FileDescriptor socket);
 
   WorkerPool unmap_workers_{"vhost-unmap", 1};
@@ -32,6 +30,7 @@ class Server {
   std::multimap<std::string, std::optional<Session>> sessions_;  // By export name.
   std::map<std::string, size_t> attachment_counts_;  // By volume name, which can be reused.
   SocketDirectory sockets_;
+  std::shared_ptr<void> subscription_;
 };
 
 }  // namespace steadydisk::vhost_user

@@ -54,7 +54,7 @@ class ServerFixture : public testing::Test {
   }
   void set_attached(bool is_attached) {
     const auto reference = std::make_shared<int>();
-    server->set_attached(get_token_name(), is_attached, reference);
+    volume.on_attachment_change({get_token_name(), is_attached, reference});
     run_until([&] { return reference.use_count() == 1; });
   }
   // A server leaves shared memory as it is when it is destroyed, as a killed one does.

@@ -87,7 +87,8 @@ Result<FileDescriptor> SocketDirectory::acquire_directory(const std::filesystem:
   }
   return create_private_directory(path).and_then([&]() -> Result<FileDescriptor> {
     FileDescriptor lock(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (!lock.is_valid() || flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (!lock.is_valid() ||
+        !retry_until_released([&] { return flock(lock.get(), LOCK_EX | LOCK_NB) == 0; })) {
       return make_system_error(errno, "lock", path.string() + " against other gateways");
     }
     remove_sockets(path);

@@ -20,11 +20,12 @@ class AttachmentPublisher {
 
   std::shared_ptr<void> add_subscriber(Handler on_change);
   // `attachment` is empty if the volume has none. A repeated value is not reported.
-  void set_attachment(uint64_t volume_id, const std::optional<NamedExport>& attachment);
+  void set_attachment(uint64_t volume_id, const std::optional<NamedExport>& attachment,
+                      const std::shared_ptr<void>& reference);
 
  private:
-  void notify_subscriber(const std::weak_ptr<Handler>& subscriber, const std::string& volume_name,
-                         std::optional<ExportToken> token);
+  void notify_subscriber(const std::weak_ptr<Handler>& subscriber, const NamedExport& attachment,
+                         bool is_attached, const std::shared_ptr<void>& reference = nullptr);
 
   EventLoop& loop_;
   std::map<uint64_t, NamedExport> attachments_;  // By volume_id.

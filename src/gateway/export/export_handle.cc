@@ -80,6 +80,8 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
     }
     return uses;
   }
+  bool is_migrating() const override { return session_->assignment_->header.is_migration_source(); }
+  void set_stall_cause(const std::string& cause) override { stall_cause_ = cause; }
   Result<> admit_client() override {
     for (const ExportUse& use : list_uses()) {
       if (use.has_plain_name && has_export_tokens(session_->context_)) {
@@ -173,6 +175,7 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
     }
   }
 
+  const std::string& get_stall_cause() const override { return stall_cause_; }
   void handle_resize() override {
     session_->context_.pool.get_runtime().loop.defer(lifetime_.bind([this] {
       if (on_resize_) {
@@ -258,6 +261,7 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   std::list<Lease*>::iterator lease_;
   Callback<> on_resize_;
   Callback<> on_end_;
+  std::string stall_cause_;
   // By base name. The empty name stands for the exported snapshot.
   std::map<std::string, GatewayContext::OpenSnapshots::iterator> held_snapshots_;
   Lifetime lifetime_;

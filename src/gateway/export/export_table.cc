@@ -152,7 +152,17 @@ void ExportTable::start_session(Entry& entry) {
     join_snapshot_clock(entry);
   }
   entry.session->raise_snapshot_clock(assignment.snapshot_epoch());
-  on_attachment(assignment.volume_id(), NamedExport{assignment.name(), compute_token(entry)});
+  publish_attachment(entry);
+}
+
+void ExportTable::publish_attachment(const Entry& entry) {
+  const proto::VolumeAssignment& header = entry.get_header();
+  const auto element = publishing_volume_ids_.insert(header.volume_id());
+  const std::shared_ptr<void> reference(nullptr, lifetime_.bind([this, element](void*) {
+    publishing_volume_ids_.erase(element);
+    context_.on_change();
+  }));
+  on_attachment(header.volume_id(), NamedExport{header.name(), compute_token(entry)}, reference);
 }
 
 // Ends the sessions that the assignment no longer covers, and updates the others.
@@ -194,7 +204,7 @@ void ExportTable::update_sessions(uint64_t volume_id, Entry& entry) {
 void ExportTable::drop_session(uint64_t volume_id, Entry& entry) {
   const std::shared_ptr<VolumeSession> session = std::exchange(entry.session, nullptr);
   session->end_session({ErrorCode::kFenced, "the volume was detached from this gateway"});
-  on_attachment(volume_id, std::nullopt);
+  on_attachment(volume_id, std::nullopt, nullptr);
   clients_.handle_session_end(volume_id, session->get_attachment().get_assigned_grant().number);
   if (entry.get_header().grant() != 0) {
     displaced_grants_[volume_id] = entry.get_header().grant();
@@ -212,7 +222,7 @@ bool ExportTable::adopt_found_handover(uint64_t volume_id, Entry& entry) {
     if (has_export_tokens(context_)) {
       return true;
     }
-    on_attachment(volume_id, NamedExport{entry.get_header().name(), compute_token(entry)});
+    publish_attachment(entry);
   }
   return state == State::kFenced && clients_.has_client_before(volume_id, found_grant);
 }
@@ -475,11 +485,13 @@ Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name
 }
 
 void ExportTable::describe_attachments(proto::GatewayHeartbeat& heartbeat) const {
+  std::set<uint64_t> unready_ids(publishing_volume_ids_.begin(), publishing_volume_ids_.end());
   for (const uint64_t volume_id : starting_volume_ids_) {
     if (!holds_assigned_grant(entries_.at(volume_id).session->get_attachment())) {
-      heartbeat.add_fencing_volume_ids(volume_id);
+      unready_ids.insert(volume_id);
     }
   }
+  heartbeat.mutable_fencing_volume_ids()->Add(unready_ids.begin(), unready_ids.end());
   for (const uint64_t volume_id : promoted_volume_ids_) {
     proto::VolumeGrant& promotion = *heartbeat.add_promotions();
     promotion.set_volume_id(volume_id);

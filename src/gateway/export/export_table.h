@@ -26,8 +26,9 @@ class ExportTable {
       : context_(context), clients_(clients) {}
 
   // As AttachmentPublisher::set_attachment().
-  std::function<void(uint64_t volume_id, const std::optional<NamedExport>&)> on_attachment =
-      [](uint64_t, const std::optional<NamedExport>&) {};
+  std::function<void(uint64_t volume_id, const std::optional<NamedExport>&,
+                     const std::shared_ptr<void>& reference)>
+      on_attachment = [](const auto&...) {};
 
   const proto::ExportMarks& get_marks() const { return plain_names_.get_marks(); }
 
@@ -92,6 +93,7 @@ class ExportTable {
         {context_.pool.get_cluster_id(), entry.get_header().volume_id()}, entry.handover_grant);
   }
   void start_session(Entry& entry);
+  void publish_attachment(const Entry& entry);
   void update_sessions(uint64_t volume_id, Entry& entry);
   void drop_session(uint64_t volume_id, Entry& entry);
   // Returns true if the session's fence round has found a handover that its clients precede.
@@ -120,6 +122,8 @@ class ExportTable {
   Grants saved_grants_;
   // By volume_id: the grant after that of a writer which the manager may not know to have begun.
   std::map<uint64_t, uint64_t> displaced_grants_;
+  std::multiset<uint64_t> publishing_volume_ids_;  // A front end is still creating their sockets.
+  Lifetime lifetime_;
 };
 
 }  // namespace steadydisk

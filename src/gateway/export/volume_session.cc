@@ -191,6 +191,13 @@ std::optional<ExportFault> VolumeSession::detect_fault(proto::GatewayHeartbeat& 
               requests_.get_failure()->message);
     return ExportFault{unavailability::kExportFenced, requests_.get_failure()->message};
   }
+  const auto stalled = std::ranges::find_if(
+      leases_, [](const Lease* lease) { return !lease->get_stall_cause().empty(); });
+  if (stalled != leases_.end()) {
+    add_alarm(
+        report, proto::Alarm::CLIENT_STALLED, assignment_->header.volume_id(),
+        fmt::format("a client of volume {} is stalled: {}", name_, (*stalled)->get_stall_cause()));
+  }
   const std::optional<Wait> wait = find_oldest_wait();
   const GroupSet::Clients& clients = groups_.get_clients();
   if (wait && clients[wait->group_index]->get_stream().is_watermark_missing()) {

@@ -35,6 +35,7 @@ class VolumeSession final : public GroupClient::Owner {
    public:
     virtual void handle_resize() = 0;
     virtual void handle_end() = 0;
+    virtual const std::string& get_stall_cause() const = 0;
 
    protected:
     ~Lease() = default;

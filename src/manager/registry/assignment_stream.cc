@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/export_marks.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/client_copy.h"
 #include "manager/state/volume_copy.h"
@@ -39,6 +40,8 @@ void fill_assignment(const ClusterState& state, const VolumeState& volume,
     assignment.set_is_standby(true);
     assignment.set_grant(get_standby_grant(volume));
   }
+  assignment.set_is_migration_source(is_attached && !record.standby_gateway().empty() &&
+                                     state.get_cluster_version() >= kExportTokenVersion);
   assignment.set_first_grant(record.first_grant());
   assignment.set_handover_grant(record.handover_grant());
   if (record.has_origin()) {

@@ -118,6 +118,7 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
   sessions_.try_emplace(id, context_, gateway, request.accepts_group_changes());
   gateway.presence = {id, request.session_id(), context_.get_time()};
   gateway.is_down = false;
+  gateway.vhost_user_directory = request.vhost_user_directory();
   gateway.heartbeat.Clear();
   gateway.heartbeat.set_is_starting(request.is_starting());
 

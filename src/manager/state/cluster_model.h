@@ -183,6 +183,7 @@ struct GatewayState {
   uint64_t unknown_volume_digest = 0;  // See GatewayRecord.
   uint64_t order_epoch = 0;            // Likewise.
   uint64_t fence_id = 0;               // Likewise.
+  std::string vhost_user_directory;
   proto::ExportMarks export_marks;
   bool are_export_marks_dirty = false;  // No revision has their last change.
 

@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/export_name.h"
+#include "base/vhost_user_path.h"
 #include "manager/volume/attachment.h"
 
 namespace steadydisk {
@@ -88,7 +90,33 @@ proto::ExportInfo make_export_info(const ClusterState& state, const GatewayState
   info.set_name(target.name);
   info.set_nbd_export(format_nbd_export(state, target));
   info.set_is_plain_name_refused(!is_plain_name_allowed(gateway.export_marks, target));
+  if (!split_export_name(target.name).snapshot) {
+    info.set_vhost_user_socket(
+        make_vhost_user_path(gateway.vhost_user_directory, info.nbd_export()));
+  }
   return info;
+}
+
+void fill_vhost_user_sockets(const ClusterState& state, const proto::VolumeRecord& record,
+                             proto::VolumeInfo& info) {
+  for (const std::string& name : {record.gateway(), record.standby_gateway()}) {
+    const auto found = state.get_gateways().find(name);
+    if (found == state.get_gateways().end() || !has_export_tokens(state)) {
+      continue;
+    }
+    const GatewayState& gateway = found->second;
+    const proto::ExportInfo target =
+        make_export_info(state, gateway, make_attachment_export(state, record, name));
+    if (name != record.gateway()) {
+      info.set_standby_vhost_user_socket(target.vhost_user_socket());
+      continue;
+    }
+    info.set_vhost_user_socket(target.vhost_user_socket());
+    if (!target.is_plain_name_refused()) {
+      info.set_plain_vhost_user_socket(
+          make_vhost_user_path(gateway.vhost_user_directory, record.name()));
+    }
+  }
 }
 
 void mark_ended_attachments(ClusterState& state, VolumeState& volume) {

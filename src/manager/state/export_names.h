@@ -16,6 +16,8 @@ NamedExport make_snapshot_export(const ClusterState& state, const proto::VolumeR
                                  const proto::SnapshotRecord& snapshot);
 // Returns "NAME:TOKEN", or nothing below cluster version 4.
 std::string format_nbd_export(const ClusterState& state, const NamedExport& target);
+void fill_vhost_user_sockets(const ClusterState& state, const proto::VolumeRecord& record,
+                             proto::VolumeInfo& info);
 proto::ExportInfo make_export_info(const ClusterState& state, const GatewayState& gateway,
                                    const NamedExport& target);
 

@@ -226,6 +226,7 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   };
   info.set_nbd_export(format_export(info.gateway()));
   info.set_standby_nbd_export(format_export(info.standby_gateway()));
+  fill_vhost_user_sockets(state, volume.record, info);
   if (volume.record.has_origin() || volume.record.has_revert()) {
     *info.mutable_copy() = make_copy_progress(state, volume);
   }

@@ -84,15 +84,16 @@ TEST_F(ExportHandleTest, OnlyAnUncleanEndRefusesTheNextAdmission) {
 TEST_F(ExportHandleTest, SubscriberSeesThePresentAttachmentAndEachChange) {
   std::vector<std::string> events;
   auto subscription = get_gateway(0).get_gateway()->subscribe_to_attachments(
-      [&](const std::string& name, std::optional<ExportToken> token) {
-        events.push_back(token ? append_export_token(name, *token) : name);
+      [&](const VolumeDirectory::AttachmentChange& change) {
+        events.push_back((change.is_attached ? "+" : "-") + change.export_name);
       });
   attach_again();
   const ExportToken second_token = open_export("v")->get_token();
   subscription.reset();
   attach_again();
-  EXPECT_THAT(events, ElementsAre(append_export_token("v", volume->get_token()), "v",
-                                  append_export_token("v", second_token)));
+  EXPECT_THAT(events, ElementsAre(append_export_token("+v", volume->get_token()),
+                                  append_export_token("-v", volume->get_token()),
+                                  append_export_token("+v", second_token)));
 }
 
 }  // namespace
