@@ -141,6 +141,8 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
                   "Only stop and restart one of three racks, with 400 hosts")
         ->excludes("--nights");
   } else {  // Its emulated hosts have no credentials.
+    command.add_flag("--vhost-user", options.uses_vhost_user,
+                     "Connect the volumes through vhost-user instead of NBD");
     command.add_flag("--tls,!--no-tls", options.has_tls,
                      "Use mutual TLS between the daemons (default: on)");
   }
@@ -247,7 +249,9 @@ void add_load_command(CLI::App& parent, CommandContext& context,
         });
       });
   bench::ExternalLoadOptions& options = arguments->load;
-  command.add_option("--uri", options.uris, "NBD URIs of distinct exports, the busiest first")
+  command
+      .add_option("--uri", options.uris,
+                  "NBD URIs or vhost-user://PATH of distinct exports, the busiest first")
       ->required();
   command.add_flag("--overwrite")
       ->description("Confirm that the exports' contents may be destroyed")

@@ -5,7 +5,10 @@
 #include <csignal>
 
 #include "admin/blocking_admin.h"
+#include "base/export_name.h"
+#include "base/vhost_user_path.h"
 #include "bench/harness/host.h"
+#include "bench/load/vhost_user_transport.h"
 #include "config/units.h"
 #include "group/layout.h"
 
@@ -91,6 +94,7 @@ void ClusterRun::start_cluster() {
                    {"node_capacity", format_size(shape_.capacity_bytes)},
                    {"device_profile", shape_.device_profile},
                    {"tls", options_.has_tls},
+                   {"vhost_user", options_.uses_vhost_user},
                    {"gateway_count", shape_.gateway_count},
                    {"disk_count", shape_.disk_count},
                    {"disk_size", format_size(shape_.disk_bytes)},
@@ -211,7 +215,10 @@ std::vector<std::string> ClusterRun::attach_exports(
     attach.set_gateway(gateway.name);
     attach.add_names(name);
     uris.push_back(
-        fmt::format("nbd+unix:///{}?socket={}", name, encode_uri_path(*gateway.nbd_socket)));
+        options_.uses_vhost_user && !split_export_name(name).snapshot
+            ? std::string(kVhostUserScheme) +
+                  make_vhost_user_path(gateway.vhost_user_directory->native(), name)
+            : fmt::format("nbd+unix:///{}?socket={}", name, encode_uri_path(*gateway.nbd_socket)));
   }
   for (const auto& [gateway, request] : requests) {
     await_request(begin_request(request));

@@ -1,40 +1,25 @@
 #include "bench/load/disk.h"
 
 #include <sys/epoll.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <cstring>
 
 #include "base/check.h"
-#include "frontend/nbd/protocol.h"
 
 namespace steadydisk::bench {
 namespace {
 
-// The size of a virtio-blk queue. Further requests wait here, and that time counts as latency.
-constexpr size_t kMaximumQueueDepth = 256;
 constexpr size_t kOutputBatchBytes = 128 << 10;
-constexpr size_t kReplyHeaderBytes = 16;
-
-nbd::Command get_command(Operation operation) {
-  switch (operation) {
-    case Operation::kRead:
-      return nbd::Command::kRead;
-    case Operation::kWrite:
-      return nbd::Command::kWrite;
-    default:
-      return nbd::Command::kFlush;
-  }
-}
+constexpr size_t kRequestHeaderBytes = 28;
 
 }  // namespace
 
-Disk::Disk(DiskContext& context, uint32_t index, NbdSocket socket, std::shared_ptr<DiskModel> model,
-           std::optional<VersionBounds> snapshot_bounds)
+Disk::Disk(DiskContext& context, uint32_t index, std::unique_ptr<DiskTransport> transport,
+           std::shared_ptr<DiskModel> model, std::optional<VersionBounds> snapshot_bounds)
     : context_(context),
       index_(index),
-      socket_(std::move(socket)),
+      transport_(std::move(transport)),
       model_(std::move(model)),
       snapshot_bounds_(std::move(snapshot_bounds)) {
   update_epoll(EPOLL_CTL_ADD, false);
@@ -64,26 +49,25 @@ void Disk::schedule_output() {
 void Disk::send_requests() {
   is_output_scheduled_ = false;
   while (!is_failed_) {
-    while (!queued_requests_.empty() && sent_requests_.size() < kMaximumQueueDepth &&
-           output_end_ < kOutputBatchBytes) {
+    // Requests beyond the queue depth wait here, and that time counts as latency.
+    while (!queued_requests_.empty() && sent_requests_.size() < DiskTransport::kMaximumQueueDepth &&
+           batch_bytes_ < kOutputBatchBytes) {
       encode_request(std::move(queued_requests_.front()));
       queued_requests_.pop_front();
     }
-    if (output_end_ > 0) {
-      const ssize_t size = send(socket_.get_descriptor(), &output_[output_start_],
-                                output_end_ - output_start_, MSG_NOSIGNAL | MSG_DONTWAIT);
-      if (size < 0 && errno != EAGAIN) {
-        fail_connection(std::strerror(errno));
+    if (batch_bytes_ > 0) {
+      const Result<bool> is_sent = transport_->send_requests();
+      if (!is_sent) {
+        fail_connection(is_sent.error().message);
         return;
       }
-      output_start_ += std::max<ssize_t>(size, 0);
-      if (output_start_ == output_end_) {
-        output_start_ = output_end_ = 0;
+      if (*is_sent) {
+        batch_bytes_ = 0;
         continue;
       }
     }
-    if (is_output_blocked_ != (output_end_ > 0)) {
-      update_epoll(EPOLL_CTL_MOD, output_end_ > 0);
+    if (is_output_blocked_ != (batch_bytes_ > 0)) {
+      update_epoll(EPOLL_CTL_MOD, batch_bytes_ > 0);
     }
     return;
   }
@@ -91,16 +75,13 @@ void Disk::send_requests() {
 
 void Disk::encode_request(Request request) {
   const uint64_t cookie = next_cookie_++;
-  const nbd::Packet header(nbd::kRequestMagic, uint16_t{0}, get_command(request.operation), cookie,
-                           model_->get_stripes().get_export_offset(request.offset),
-                           request.size_bytes);
-  const size_t payload_start = output_end_ + header.get_size();
-  const size_t payload_bytes = request.operation == Operation::kWrite ? request.size_bytes : 0;
-  output_.resize(std::max(output_.size(), payload_start + payload_bytes));
-  std::ranges::copy(header.get_bytes(), &output_[output_end_]);
-  output_end_ = payload_start + payload_bytes;
+  const std::span<std::byte> payload = transport_->add_request(
+      cookie, request.operation, model_->get_stripes().get_export_offset(request.offset),
+      request.size_bytes);
+  batch_bytes_ += kRequestHeaderBytes;
   if (request.operation == Operation::kWrite) {
-    request.version = model_->begin_write(request.offset, {&output_[payload_start], payload_bytes});
+    batch_bytes_ += payload.size();
+    request.version = model_->begin_write(request.offset, payload);
   } else if (request.operation == Operation::kRead && !snapshot_bounds_) {
     request.bounds = model_->capture_bounds(request.offset, request.size_bytes);
   }
@@ -108,62 +89,34 @@ void Disk::encode_request(Request request) {
 }
 
 void Disk::receive_replies() {
-  std::vector<std::byte>& buffer = context_.receive_buffer;
-  const ssize_t size = recv(socket_.get_descriptor(), buffer.data(), buffer.size(), MSG_DONTWAIT);
-  if (size <= 0) {
-    if (size == 0 || errno != EAGAIN) {
-      fail_connection(size == 0 ? "closed by the server" : std::strerror(errno));
-    }
-    return;
-  }
-  const Instant now = get_time();
-  const auto input = std::span(buffer).first(size);
-  if (partial_reply_.empty()) {
-    const size_t consumed_bytes = decode_replies(input, now);
-    partial_reply_.assign(input.begin() + consumed_bytes, input.end());
-  } else {
-    partial_reply_.insert(partial_reply_.end(), input.begin(), input.end());
-    const size_t consumed_bytes = decode_replies(partial_reply_, now);
-    partial_reply_.erase(partial_reply_.begin(), partial_reply_.begin() + consumed_bytes);
-  }
-  if (!queued_requests_.empty()) {
+  if (const Result<> result = transport_->receive_replies(context_.receive_buffer, *this);
+      !result) {
+    fail_connection(result.error().message);
+  } else if (!queued_requests_.empty()) {
     schedule_output();
   }
 }
 
-size_t Disk::decode_replies(std::span<const std::byte> input, Instant now) {
-  size_t position = 0;
-  while (input.size() - position >= kReplyHeaderBytes) {
-    nbd::PacketReader reader(input.subspan(position));
-    const auto magic = reader.read_field<uint32_t>();
-    const auto error = reader.read_field<uint32_t>();
-    const auto cookie = reader.read_field<uint64_t>();
-    const auto entry = sent_requests_.find(cookie);
-    if (magic != nbd::kSimpleReplyMagic || entry == sent_requests_.end()) {
-      fail_connection(fmt::format("unexpected reply with magic={:#x}, cookie={}", magic, cookie));
-      break;
-    }
-    const bool has_data = entry->second.operation == Operation::kRead && error == 0;
-    const auto data = reader.read_bytes(has_data ? entry->second.size_bytes : 0);
-    if (reader.is_truncated()) {
-      break;
-    }
-    position += kReplyHeaderBytes + data.size();
-    complete_request(sent_requests_.extract(entry).mapped(), error, data, now);
+std::optional<uint32_t> Disk::find_read_bytes(uint64_t cookie) const {
+  const auto entry = sent_requests_.find(cookie);
+  if (entry == sent_requests_.end()) {
+    return std::nullopt;
   }
-  return position;
+  return entry->second.operation == Operation::kRead ? entry->second.size_bytes : 0;
 }
 
-void Disk::complete_request(const Request& request, uint32_t error, std::span<const std::byte> data,
-                            Instant now) {
+void Disk::handle_reply(uint64_t cookie, int error_number, std::span<const std::byte> data,
+                        Instant now) {
+  const auto entry = sent_requests_.extract(cookie);
+  const Request& request = entry.mapped();
   Correctness& correctness = context_.recording.correctness;
   Activity& activity = context_.recording.activity;
-  if (error != 0) {
+  if (error_number != 0) {
     ++correctness.io_error_count;
-    correctness.add_failure(fmt::format("{}: NBD command={} at offset={} failed: {}",
-                                        socket_.get_uri(),
-                                        static_cast<int>(get_command(request.operation)),
-                                        request.offset, std::strerror(static_cast<int>(error))));
+    correctness.add_failure(
+        fmt::format("{}: a {} at offset={} failed: {}", transport_->get_uri(),
+                    request.operation == Operation::kRead ? "read" : "write or flush",
+                    request.offset, std::strerror(error_number)));
   } else if (request.operation == Operation::kWrite) {
     model_->acknowledge_write(request.version, request.offset, request.size_bytes);
     activity.write_latencies.record(now - request.intended_time);
@@ -174,7 +127,7 @@ void Disk::complete_request(const Request& request, uint32_t error, std::span<co
     correctness.verified_snapshot_bytes += snapshot_bounds_ ? data.size() : 0;
     if (!result) {
       ++correctness.wrong_read_count;
-      correctness.add_failure(fmt::format("{}: {}", socket_.get_uri(), result.error().message));
+      correctness.add_failure(fmt::format("{}: {}", transport_->get_uri(), result.error().message));
     }
   }
   ++activity.request_count;
@@ -207,25 +160,20 @@ void Disk::abandon_requests() {
   if (!queued_requests_.empty()) {
     Correctness& correctness = context_.recording.correctness;
     correctness.unfinished_request_count += queued_requests_.size();
-    correctness.add_failure(
-        fmt::format("{}: {} requests never completed", socket_.get_uri(), queued_requests_.size()));
+    correctness.add_failure(fmt::format("{}: {} requests never completed", transport_->get_uri(),
+                                        queued_requests_.size()));
   }
   queued_requests_.clear();
-}
-
-void Disk::release_buffers() {
-  output_.resize(output_end_);
-  output_.shrink_to_fit();
-  partial_reply_.shrink_to_fit();
 }
 
 void Disk::update_epoll(int operation, bool is_output_blocked) {
   is_output_blocked_ = is_output_blocked;
   epoll_event event{.events = is_output_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN,
                     .data = {.ptr = this}};
-  const int result =
-      epoll_ctl(context_.epoll_descriptor, operation, socket_.get_descriptor(), &event);
-  STEADYDISK_CHECK(result == 0, "epoll_ctl: {}", std::strerror(errno));
+  for (const int descriptor : transport_->list_descriptors()) {
+    const int result = epoll_ctl(context_.epoll_descriptor, operation, descriptor, &event);
+    STEADYDISK_CHECK(result == 0, "epoll_ctl: {}", std::strerror(errno));
+  }
 }
 
 void Disk::fail_connection(std::string_view cause) {
@@ -233,7 +181,7 @@ void Disk::fail_connection(std::string_view cause) {
     update_epoll(EPOLL_CTL_DEL, false);
     context_.recording.activity.is_connection_lost = true;
     context_.recording.correctness.add_failure(
-        fmt::format("{}: connection failed: {}", socket_.get_uri(), cause));
+        fmt::format("{}: connection failed: {}", transport_->get_uri(), cause));
   }
 }
 

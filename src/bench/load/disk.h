@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "bench/load/disk_model.h"
-#include "bench/load/nbd_socket.h"
+#include "bench/load/disk_transport.h"
 #include "bench/load/recording.h"
 
 namespace steadydisk::bench {
@@ -46,13 +46,13 @@ struct DiskContext {
   std::vector<std::byte> receive_buffer = std::vector<std::byte>(256 << 10);
 };
 
-// One NBD export: sends requests, verifies every read and records each result. It registers itself
+// One export: sends requests, verifies every read and records each result. It registers itself
 // with the context's epoll instance. Use it on that context's thread only.
-class Disk {
+class Disk final : DiskTransport::ReplyHandler {
  public:
   // A snapshot shares the model of its volume, and has `snapshot_bounds`.
-  Disk(DiskContext& context, uint32_t index, NbdSocket socket, std::shared_ptr<DiskModel> model,
-       std::optional<VersionBounds> snapshot_bounds);
+  Disk(DiskContext& context, uint32_t index, std::unique_ptr<DiskTransport> transport,
+       std::shared_ptr<DiskModel> model, std::optional<VersionBounds> snapshot_bounds);
 
   uint32_t get_index() const { return index_; }
   const std::shared_ptr<DiskModel>& get_model() const { return model_; }
@@ -68,30 +68,26 @@ class Disk {
   void record_sample(const Request& request, Instant now);
   // Counts each pending request as a failure, with the latency that it has reached.
   void abandon_requests();
-  void release_buffers();
+  void release_buffers() { transport_->release_buffers(); }
 
  private:
   void schedule_output();
   void encode_request(Request request);
-  // Returns the number of bytes consumed.
-  size_t decode_replies(std::span<const std::byte> input, Instant now);
-  void complete_request(const Request& request, uint32_t error, std::span<const std::byte> data,
-                        Instant now);
+  std::optional<uint32_t> find_read_bytes(uint64_t cookie) const override;
+  void handle_reply(uint64_t cookie, int error_number, std::span<const std::byte> data,
+                    Instant now) override;
   void update_epoll(int operation, bool is_output_blocked);
   void fail_connection(std::string_view cause);
 
   DiskContext& context_;
   uint32_t index_;
-  NbdSocket socket_;
+  std::unique_ptr<DiskTransport> transport_;
   std::shared_ptr<DiskModel> model_;
   std::optional<VersionBounds> snapshot_bounds_;
   std::deque<Request> queued_requests_;
   absl::flat_hash_map<uint64_t, Request> sent_requests_;  // By cookie.
   uint64_t next_cookie_ = 0;
-  std::vector<std::byte> output_;  // Only grows. The unsent bytes are [output_start_, output_end_).
-  size_t output_start_ = 0;
-  size_t output_end_ = 0;
-  std::vector<std::byte> partial_reply_;
+  size_t batch_bytes_ = 0;  // Of the requests that the transport has yet to send.
   bool is_output_scheduled_ = false;
   bool is_output_blocked_ = false;
   bool is_failed_ = false;

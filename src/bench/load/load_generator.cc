@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "bench/load/nbd_transport.h"
+#include "bench/load/vhost_user_transport.h"
+
 namespace steadydisk::bench {
 
 LoadGenerator::LoadGenerator(uint32_t thread_count, uint64_t seed)
@@ -14,12 +17,13 @@ LoadGenerator::LoadGenerator(uint32_t thread_count, uint64_t seed)
 }
 
 Result<uint32_t> LoadGenerator::add_disk(const std::string& uri, const DiskOptions& options) {
-  auto socket = NbdSocket::connect_uri(uri);
-  if (!socket) {
-    return tl::unexpected(socket.error());
+  auto transport =
+      uri.starts_with(kVhostUserScheme) ? connect_vhost_user_uri(uri) : connect_nbd_uri(uri);
+  if (!transport) {
+    return tl::unexpected(transport.error());
   }
-  const uint64_t size_bytes =
-      std::min(options.stripes.get_disk_size(socket->get_size_bytes()), options.maximum_size_bytes);
+  const uint64_t size_bytes = std::min(
+      options.stripes.get_disk_size((*transport)->get_size_bytes()), options.maximum_size_bytes);
   if (size_bytes < options.minimum_size_bytes) {
     return make_error(ErrorCode::kInvalidArgument, "uri={} has size_bytes={}, expected at least {}",
                       uri, size_bytes, options.minimum_size_bytes);
@@ -27,7 +31,7 @@ Result<uint32_t> LoadGenerator::add_disk(const std::string& uri, const DiskOptio
   Worker& worker = options.has_dedicated_thread
                        ? *workers_.emplace_back(std::make_unique<Worker>())
                        : *workers_[get_disk_count() % shared_worker_count_];
-  return assign_disk(worker, std::move(*socket),
+  return assign_disk(worker, std::move(*transport),
                      std::make_shared<DiskModel>(data_random_.draw_bits(), size_bytes,
                                                  options.unit_bytes, options.stripes),
                      {});
@@ -48,8 +52,8 @@ void LoadGenerator::end_snapshot(uint32_t disk_index, VersionBounds& bounds) {
 
 Result<uint32_t> LoadGenerator::add_snapshot(const std::string& uri, uint32_t disk_index,
                                              VersionBounds bounds) {
-  return NbdSocket::connect_uri(uri).map([&](NbdSocket socket) {
-    return assign_disk(*disk_workers_[disk_index], std::move(socket), get_model(disk_index),
+  return connect_nbd_uri(uri).map([&](std::unique_ptr<DiskTransport> transport) {
+    return assign_disk(*disk_workers_[disk_index], std::move(transport), get_model(disk_index),
                        std::move(bounds));
   });
 }
@@ -59,12 +63,12 @@ std::shared_ptr<DiskModel> LoadGenerator::get_model(uint32_t disk_index) {
   return disk_workers_[disk_index]->get_disks().at(disk_index).get_model();
 }
 
-uint32_t LoadGenerator::assign_disk(Worker& worker, NbdSocket socket,
+uint32_t LoadGenerator::assign_disk(Worker& worker, std::unique_ptr<DiskTransport> transport,
                                     std::shared_ptr<DiskModel> model,
                                     std::optional<VersionBounds> snapshot_bounds) {
   const uint32_t index = get_disk_count();
   worker.run_task([&] {
-    worker.get_disks().try_emplace(index, worker.get_context(), index, std::move(socket),
+    worker.get_disks().try_emplace(index, worker.get_context(), index, std::move(transport),
                                    std::move(model), std::move(snapshot_bounds));
   });
   disk_workers_.push_back(&worker);

@@ -50,7 +50,8 @@ class LoadGenerator {
 
  private:
   std::shared_ptr<DiskModel> get_model(uint32_t disk_index);
-  uint32_t assign_disk(Worker& worker, NbdSocket socket, std::shared_ptr<DiskModel> model,
+  uint32_t assign_disk(Worker& worker, std::unique_ptr<DiskTransport> transport,
+                       std::shared_ptr<DiskModel> model,
                        std::optional<VersionBounds> snapshot_bounds);
 
   uint32_t shared_worker_count_;
