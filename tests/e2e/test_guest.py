@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 from support.cluster import run_program, wait_until
-from support.guest import Guest
+from support.guest import Guest, import_disk
 from support.guest_image import build_guest_image
 
 
@@ -31,13 +31,6 @@ def start_guest(image, cluster):
                 guest.start_database()
             return guest
         yield start
-
-
-def import_disk(cluster, path, name, *options):
-    cluster.run_command("volume", "create", name, "--size", path.stat().st_size, *options)
-    cluster.run_command("volume", "attach", name, "--gateway", "gateway-0")
-    run_program("qemu-img", "convert", "-n", "--target-is-zero", "-f", "raw", "-O", "raw", path,
-                cluster.get_nbd_uri(name))
 
 
 def assert_file_system_clean(cluster, export, directory):
@@ -109,12 +102,6 @@ def test_clone_of_a_snapshot_under_load_recovers(cluster, image, start_guest, tm
     assert lowest_count <= clone_guest.verify_database() <= highest_count
 
 
-def get_migration_status(guest):
-    status = guest.execute_monitor_command("query-migrate")
-    assert status["status"] != "failed", status
-    return status["status"]
-
-
 def test_live_migration_after_an_aborted_one(cluster, image, start_guest):
     import_disk(cluster, image.root_disk, "disk")
     source = start_guest("disk")
@@ -132,9 +119,9 @@ def test_live_migration_after_an_aborted_one(cluster, image, start_guest):
 
     destination = start_migration(bytes_per_second=100_000)
     source.wait_for_commits()
-    assert get_migration_status(source) == "active"
+    assert source.get_migration_status() == "active"
     source.execute_monitor_command("migrate_cancel")
-    wait_until(lambda: get_migration_status(source) == "cancelled", "QEMU has cancelled")
+    wait_until(lambda: source.get_migration_status() == "cancelled", "QEMU has cancelled")
     destination.close()
     cluster.run_command("volume", "migrate", "disk", "--abort")
     source.wait_for_commits()
@@ -142,7 +129,7 @@ def test_live_migration_after_an_aborted_one(cluster, image, start_guest):
     assert cluster.query_json("volume", "show", "disk")["gateway"] == "gateway-0"
 
     destination = start_migration(bytes_per_second=1 << 30)
-    wait_until(lambda: get_migration_status(source) == "completed", "QEMU has migrated")
+    wait_until(lambda: source.get_migration_status() == "completed", "QEMU has migrated")
     destination.wait_for_commits()
     source.execute_monitor_command("quit")
     assert source.process.wait() == 0

@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
@@ -89,3 +90,17 @@ def test_group_reverts_under_each_release_and_after_the_rise(old_cluster: Cluste
     wait_until(lambda: cluster.run_command("volume", "list", check=False).stdout.count("detached")
                == len(VOLUME_NAMES), "the catalog has learned of the revert")
     assert_group_contents(cluster, images["first"])
+
+
+def test_vhost_user_sockets_appear_at_finalization(old_cluster: Cluster) -> None:
+    def get_socket_path() -> str | None:
+        return old_cluster.query_json("volume", "show", "disk")["vhost_user_socket"]
+
+    old_cluster.create_attached_volume("disk", 4 * MIB)
+    for name in list_daemons(old_cluster, "manager", "node", "gateway"):
+        replace_binary(old_cluster, name, BINARY)
+    assert get_socket_path() is None
+    old_cluster.finalize_upgrade()
+    wait_until(lambda: Path(get_socket_path()).is_socket(), "the socket exists")
+    old_cluster.run_command("bench", "load", "--overwrite", "--duration", "1s",
+                            "--uri", f"vhost-user://{get_socket_path()}")

@@ -10,9 +10,10 @@ import tempfile
 from pathlib import Path
 from typing import Any, Sequence
 
-from support.cluster import TIMEOUT_SECONDS, wait_until
+from support.cluster import TIMEOUT_SECONDS, Cluster, run_program, wait_until
 from support.guest_image import GuestImage
 
+KERNEL_COMMAND_LINE = "console=ttyS0 quiet panic=-1 no_timer_check mitigations=off"
 BALANCE_QUERY = """
 SELECT count(*), coalesce(sum(delta), 0), (SELECT sum(abalance) FROM pgbench_accounts),
   (SELECT sum(tbalance) FROM pgbench_tellers), (SELECT sum(bbalance) FROM pgbench_branches)
@@ -23,6 +24,13 @@ SELECT count(*) FROM pg_class, verify_heapam(oid) WHERE relname LIKE 'pgbench%' 
 SELECT count(*) FROM pg_class, bt_index_check(oid, true) WHERE relname LIKE 'pgbench%_pkey'"""
 
 
+def import_disk(cluster: Cluster, path: Path, name: str, *options: str) -> None:
+    cluster.run_command("volume", "create", name, "--size", path.stat().st_size, *options)
+    cluster.run_command("volume", "attach", name, "--gateway", "gateway-0")
+    run_program("qemu-img", "convert", "-n", "--target-is-zero", "-f", "raw", "-O", "raw", path,
+                cluster.get_nbd_uri(name))
+
+
 def make_disk_options(export: str, nbd_socket: str, index: int) -> list[str]:
     """The options of docs/qemu.md, except that an error reaches the guest instead of pausing it."""
     return [
@@ -31,55 +39,13 @@ def make_disk_options(export: str, nbd_socket: str, index: int) -> list[str]:
         "-device", f"virtio-blk-pci,drive=disk{index},werror=report,rerror=report"]
 
 
-class Guest:
-    """One QEMU process. A shell on the serial port runs commands. Closing it is a power loss."""
+class GuestShell:
+    """Runs commands in a shell on the guest's serial port."""
 
-    def __init__(self, image: GuestImage, nbd_socket: str, exports: list[str],
-                 is_incoming: bool = False, qemu_options: Sequence[str] = ()) -> None:
-        with contextlib.ExitStack() as stack:
-            # A socket's path is limited to 107 bytes, which pytest's directories can exceed.
-            directory = Path(tempfile.mkdtemp())
-            stack.callback(shutil.rmtree, directory)
-            self.migration_uri = f"unix:{directory}/migration"
-            self.transcript = ""
-            self.console, console_peer = socket.socketpair()
-            monitor, monitor_peer = socket.socketpair()
-            for connection in (self.console, monitor):
-                stack.enter_context(connection).settimeout(TIMEOUT_SECONDS)
-            self.monitor = stack.enter_context(monitor.makefile("rw"))
-            with console_peer, monitor_peer:
-                self.process = stack.enter_context(subprocess.Popen([
-                    "qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults",
-                    "-display", "none", "-no-reboot", "-kernel", image.kernel,
-                    "-initrd", image.initramfs,
-                    "-append", "console=ttyS0 quiet panic=-1 no_timer_check mitigations=off",
-                    "-chardev", f"socket,id=console,fd={console_peer.fileno()}",
-                    "-serial", "chardev:console",
-                    "-chardev", f"socket,id=monitor,fd={monitor_peer.fileno()}",
-                    "-mon", "monitor,mode=control", *qemu_options,
-                    *(option for index, export in enumerate(exports)
-                      for option in make_disk_options(export, nbd_socket, index)),
-                    *(["-incoming", self.migration_uri] if is_incoming else [])],
-                    pass_fds=[console_peer.fileno(), monitor_peer.fileno()]))
-            stack.callback(self.process.kill)
-            stack.callback(lambda: print(self.transcript))  # pytest shows it after a failure.
-            self.execute_monitor_command("qmp_capabilities")
-            if not is_incoming:
-                self.read_console_until("guest-is-ready")
-            self.cleanup = stack.pop_all()
+    console: socket.socket
 
-    def close(self) -> None:
-        self.cleanup.close()
-
-    def execute_monitor_command(self, name: str, arguments: dict[str, Any] | None = None) -> Any:
-        print(json.dumps({"execute": name, "arguments": arguments or {}}), file=self.monitor,
-              flush=True)
-        for line in self.monitor:
-            message = json.loads(line)
-            assert "error" not in message, message
-            if "return" in message:
-                return message["return"]
-        raise AssertionError(f"QEMU exited with status {self.process.wait()}")
+    def __init__(self) -> None:
+        self.transcript = ""
 
     def read_console_until(self, pattern: str) -> re.Match[str]:
         start = len(self.transcript)
@@ -118,14 +84,10 @@ class Guest:
         wait_until(lambda: self.count_commits() >= target, f"commit_count={target}")
 
     def assert_no_errors(self) -> None:
-        """pgbench is still running, and neither QEMU, Linux nor PostgreSQL has seen an error."""
+        """pgbench is still running, and neither Linux nor PostgreSQL has seen an error."""
         self.run_command("pidof pgbench")
         self.run_command("! grep -iE 'error|fatal|panic' /tmp/pgbench.log /tmp/postgres.log")
         self.run_command("! dmesg | grep -E 'I/O error|EXT4-fs (error|warning)'")
-        for disk in self.execute_monitor_command("query-blockstats"):
-            assert disk["stats"]["wr_operations"] > 0
-            assert not {name: count for name, count in disk["stats"].items()
-                        if name.startswith("failed_") and count > 0}
 
     def verify_database(self) -> int:
         """Checks the structure and pgbench's balances, and returns the number of commits."""
@@ -133,3 +95,66 @@ class Guest:
         commit_count, *balances = self.query_numbers(BALANCE_QUERY)
         assert len(set(balances)) == 1, f"the sums of the four tables differ: {balances}"
         return commit_count
+
+
+class Guest(GuestShell):
+    """One QEMU process. Closing it is a power loss."""
+
+    def __init__(self, image: GuestImage, nbd_socket: str, exports: list[str],
+                 is_incoming: bool = False, qemu_options: Sequence[str] = ()) -> None:
+        super().__init__()
+        with contextlib.ExitStack() as stack:
+            # A socket's path is limited to 107 bytes, which pytest's directories can exceed.
+            directory = Path(tempfile.mkdtemp())
+            stack.callback(shutil.rmtree, directory)
+            self.migration_uri = f"unix:{directory}/migration"
+            self.console, console_peer = socket.socketpair()
+            monitor, monitor_peer = socket.socketpair()
+            for connection in (self.console, monitor):
+                stack.enter_context(connection).settimeout(TIMEOUT_SECONDS)
+            self.monitor = stack.enter_context(monitor.makefile("rw"))
+            with console_peer, monitor_peer:
+                self.process = stack.enter_context(subprocess.Popen([
+                    "qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults",
+                    "-display", "none", "-no-reboot", "-kernel", image.kernel,
+                    "-initrd", image.initramfs,
+                    "-append", KERNEL_COMMAND_LINE,
+                    "-chardev", f"socket,id=console,fd={console_peer.fileno()}",
+                    "-serial", "chardev:console",
+                    "-chardev", f"socket,id=monitor,fd={monitor_peer.fileno()}",
+                    "-mon", "monitor,mode=control", *qemu_options,
+                    *(option for index, export in enumerate(exports)
+                      for option in make_disk_options(export, nbd_socket, index)),
+                    *(["-incoming", self.migration_uri] if is_incoming else [])],
+                    pass_fds=[console_peer.fileno(), monitor_peer.fileno()]))
+            stack.callback(self.process.kill)
+            stack.callback(lambda: print(self.transcript))  # pytest shows it after a failure.
+            self.execute_monitor_command("qmp_capabilities")
+            if not is_incoming:
+                self.read_console_until("guest-is-ready")
+            self.cleanup = stack.pop_all()
+
+    def close(self) -> None:
+        self.cleanup.close()
+
+    def execute_monitor_command(self, name: str, arguments: dict[str, Any] | None = None) -> Any:
+        print(json.dumps({"execute": name, "arguments": arguments or {}}), file=self.monitor,
+              flush=True)
+        for line in self.monitor:
+            message = json.loads(line)
+            assert "error" not in message, message
+            if "return" in message:
+                return message["return"]
+        raise AssertionError(f"QEMU exited with status {self.process.wait()}")
+
+    def get_migration_status(self) -> str:
+        status = self.execute_monitor_command("query-migrate")
+        assert status["status"] != "failed", status
+        return str(status["status"])
+
+    def assert_no_errors(self) -> None:
+        super().assert_no_errors()
+        for disk in self.execute_monitor_command("query-blockstats"):
+            assert disk["stats"]["wr_operations"] > 0
+            assert not {name: count for name, count in disk["stats"].items()
+                        if name.startswith("failed_") and count > 0}
