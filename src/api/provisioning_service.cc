@@ -15,6 +15,7 @@ void convert_volume(const proto::VolumeInfo& info, v1::Volume& volume) {
   volume.set_attachment_id(info.attachment_id());
   volume.set_name(info.name());
   volume.set_size_bytes(info.size_bytes());
+  volume.set_stripe_size_bytes(info.stripe_size_bytes());
   volume.set_state(info.state());
   volume.set_gateway(info.gateway());
   volume.set_consistency_group(info.consistency_group());
@@ -115,6 +116,7 @@ proto::AdminRequest convert_request(const v1::CreateVolumeRequest& input) {
   proto::CreateVolumes& body = *request.mutable_create_volumes();
   body.add_names(input.name());
   body.set_size_bytes(input.size_bytes());
+  body.set_stripe_size_bytes(input.stripe_size_bytes());
   body.set_consistency_group(input.consistency_group());
   body.set_if_not_exists(input.if_not_exists());
   if (!input.source_volume().empty() || !input.source_snapshot().empty()) {

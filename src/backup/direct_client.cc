@@ -54,6 +54,7 @@ Result<> DirectClient::apply_access(const proto::AdminReply& reply) {
   for (const proto::NodeAddress& node : access.directory().nodes()) {
     context_->pool.set_node_address(node.node_id(), node.address());
   }
+  layout_ = get_layout(access.assignment());
   proto::AssignmentUpdate update;
   update.set_is_full(true);
   *update.add_volumes() = access.assignment();

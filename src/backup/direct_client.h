@@ -36,6 +36,7 @@ class DirectClient {
   Result<proto::AdminReply> request_access(proto::AdminRequest request);
   // Of the first VolumeAccess. One for another volume is refused.
   uint64_t get_volume_id() const { return volume_id_; }
+  VolumeLayout get_volume_layout() const { return layout_; }
   uint32_t get_cluster_version() const { return cluster_version_; }
   // Sends such a request every few seconds, which also keeps the placement current. If the manager
   // refuses one, every request of the exports fails.
@@ -82,6 +83,7 @@ class DirectClient {
   Timer renewal_timer_;
   Timer advance_timer_;
   uint64_t volume_id_ = 0;
+  VolumeLayout layout_;
   uint32_t cluster_version_ = 0;  // Of the last VolumeAccess.
   bool is_renewal_in_flight_ = false;
   // When a renewal last succeeded, or was awaited.

@@ -32,6 +32,7 @@ Result<std::unique_ptr<SnapshotReader>> SnapshotReader::open_snapshot(
   if (reader->client_.get_cluster_version() >= kSnapshotTimeVersion) {
     reader->header_.created_unix_seconds = reply->snapshots(0).created_unix_seconds();
     reader->header_.cut_identity = reply->snapshots(0).cut_identity();
+    reader->header_.layout = reader->client_.get_volume_layout();
   }
   Result<std::unique_ptr<Volume>> handle = reader->client_.open_export(volume + "@" + snapshot);
   if (!handle) {

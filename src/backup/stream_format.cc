@@ -69,8 +69,9 @@ bool is_valid_name(const std::string& name) {
 
 bool is_valid_header(const StreamHeader& header) {
   return header.size_bytes > 0 && header.size_bytes % kSectorSize == 0 &&
-         is_valid_name(header.volume) && is_valid_name(header.snapshot) &&
-         is_valid_name(header.identity) && header.created_unix_seconds <= kMaxUnixSeconds &&
+         header.layout.is_valid() && is_valid_name(header.volume) &&
+         is_valid_name(header.snapshot) && is_valid_name(header.identity) &&
+         header.created_unix_seconds <= kMaxUnixSeconds &&
          (header.cut_identity.empty() || is_valid_name(header.cut_identity)) &&
          (header.is_full()
               ? header.base_snapshot.empty()

@@ -9,6 +9,7 @@
 #include "base/interval_set.h"
 #include "base/result.h"
 #include "base/version.h"
+#include "group/layout.h"
 
 // The backup stream, which docs/backup.md specifies. All methods block. The files stay the
 // caller's.
@@ -28,9 +29,10 @@ struct StreamHeader {
   std::string base_identity;
   uint64_t created_unix_seconds = 0;  // Of the snapshot. Zero exactly in a stream of version 1.
   std::string cut_identity;           // Empty if unknown.
+  VolumeLayout layout;                // The records do not depend on it.
 
   STEADYDISK_FIELDS(size_bytes, volume, snapshot, identity, base_snapshot, base_identity)
-  STEADYDISK_FIELDS_SINCE(kSnapshotTimeVersion, created_unix_seconds, cut_identity)
+  STEADYDISK_FIELDS_SINCE(kSnapshotTimeVersion, created_unix_seconds, cut_identity, layout)
   bool operator==(const StreamHeader&) const = default;
   bool is_full() const { return base_identity.empty(); }
 };

@@ -124,7 +124,15 @@ class ImportSession {
     proto::AdminRequest creation;
     creation.mutable_create_volumes()->add_names(volume_name_);
     creation.mutable_create_volumes()->set_size_bytes(header.size_bytes);
-    return client_.send_request(creation).and_then([&](const proto::AdminReply& reply) {
+    creation.mutable_create_volumes()->set_stripe_size_bytes(header.layout.stripe_size_bytes);
+    Result<proto::AdminReply> created = client_.send_request(creation);
+    if (!created && created.error().code == ErrorCode::kFailedPrecondition &&
+        header.layout != VolumeLayout{}) {
+      // The cluster may be below kSmallStripeVersion.
+      creation.mutable_create_volumes()->clear_stripe_size_bytes();
+      created = client_.send_request(creation);
+    }
+    return created.and_then([&](const proto::AdminReply& reply) {
       is_volume_created_ = true;
       for (const proto::VolumeInfo& volume : reply.volumes()) {
         request.set_subject_id(volume.id());

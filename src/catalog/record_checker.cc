@@ -48,6 +48,9 @@ const char* RecordChecker::find_invalid_field(const proto::VolumeRecord& record)
       (is_size_final && max_snapshot_sizes_[record.id()] > record.size_bytes())) {
     return "size_bytes";
   }
+  if (!get_layout(record).is_valid()) {
+    return "stripe_size_bytes";
+  }
   if (record.target_size_bytes() > kMaxVolumeSize ||
       (record.target_size_bytes() != 0 && record.target_size_bytes() < record.size_bytes())) {
     return "target_size_bytes";

@@ -22,6 +22,7 @@ void print_report_as_json(const SalvageReport& report) {
       {"is_exact", report.is_exact()},
       {"inexact_cause", report.inexact_cause.empty() ? Json() : Json(report.inexact_cause)},
       {"inexact_groups", Json::array()},
+      {"stripe_size_bytes", report.stripe_size_bytes},
       {"damaged_ranges", Json::array()}};
   for (const SalvageReport::InexactGroup& group : report.inexact_groups) {
     json["inexact_groups"].push_back(
@@ -58,8 +59,9 @@ void print_report(const SalvageReport& report) {
     fmt::print("The image is not exact: {}.\n", report.inexact_cause);
   }
   for (const SalvageReport::InexactGroup& group : report.inexact_groups) {
-    fmt::print("Group {} ({}, every eighth 4 MiB from offset {}): {}, so {}.\n", group.group_id,
-               format_size(group.size_bytes), group.first_offset, describe_cause(group),
+    fmt::print("Group {} ({}, one in eight units of {} from offset {}): {}, so {}.\n",
+               group.group_id, format_size(group.size_bytes), format_size(report.stripe_size_bytes),
+               group.first_offset, describe_cause(group),
                group.source_node.empty()
                    ? "its data is missing"
                    : fmt::format("writes that {} does not hold are missing", group.source_node));

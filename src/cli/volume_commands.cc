@@ -8,6 +8,7 @@
 #include "cli/output.h"
 #include "cli/snapshot_commands.h"
 #include "cli/unit_options.h"
+#include "group/layout.h"
 
 namespace steadydisk {
 namespace {
@@ -16,6 +17,7 @@ struct VolumeArguments {
   std::vector<std::string> names;
   std::string name;
   std::optional<uint64_t> size_bytes;
+  std::optional<uint64_t> stripe_size_bytes;
   std::string origin;
   std::string consistency_group;
   std::string gateway;
@@ -52,6 +54,7 @@ Result<> run_create(const CommandContext& context, const VolumeArguments& argume
     *body.mutable_origin() = std::move(*origin);
   }
   body.set_size_bytes(arguments.size_bytes.value_or(0));
+  body.set_stripe_size_bytes(arguments.stripe_size_bytes.value_or(0));
   body.set_if_not_exists(arguments.if_not_exists);
   return change_volumes(context, std::move(request), arguments.names, "created");
 }
@@ -204,6 +207,7 @@ Result<> run_show(const CommandContext& context, const VolumeArguments& argument
                           (group.spare().empty() || group.is_spare_ready() ? "" : " (not ready)")});
     }
     std::vector<TableRow> details = make_limit_rows(volume.limits());
+    details.push_back({"Stripe size:", format_size(get_layout(volume).stripe_size_bytes)});
     for (TableRow row : {TableRow{"NBD export:", volume.nbd_export()},
                          TableRow{"vhost-user socket:", volume.vhost_user_socket()},
                          TableRow{"Migrating to:", volume.standby_gateway()},
@@ -256,6 +260,8 @@ void add_volume_commands(CLI::App& group, CommandContext& context) {
       ->required()
       ->check(name_validator);
   add_size_option(create, "--size", arguments->size_bytes, "Such as 1073741824, 1G or 1.5GiB");
+  add_size_option(create, "--stripe-size", arguments->stripe_size_bytes,
+                  "64K or 4M; default: 64K for a volume of at least 32M");
   create.add_option("--from", arguments->origin, "Start with this snapshot's contents and size")
       ->type_name("VOLUME@SNAPSHOT")
       ->check(name_validator);

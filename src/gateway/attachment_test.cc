@@ -56,7 +56,7 @@ TEST_F(AttachmentTest, RaisesTheRestartCountAfterLosingTheStateFile) {
 }
 
 TEST_F(AttachmentTest, RestoresALargeVolumeFromTheStateFile) {
-  constexpr uint64_t kSize = 25 * kStripeSize;
+  constexpr uint64_t kSize = 25 * kSegmentSize;
   add_volume(2, kSize);
   publish_assignments();
   // The groups of a resize have arrived, and its new size has not.
@@ -64,7 +64,7 @@ TEST_F(AttachmentTest, RestoresALargeVolumeFromTheStateFile) {
   message.mutable_assignment_update()->set_revision(assignments.revision() + 1);
   proto::GroupChange& change = *message.mutable_assignment_update()->add_group_changes();
   change.set_volume_id(2);
-  change.set_index(get_group_count(kSize));
+  change.set_index(VolumeLayout{}.get_group_count(kSize));
   change.mutable_placement()->set_group_id(9000);
   send_from_manager(message);
   world.run_for(50ms);

@@ -31,14 +31,16 @@ class GatewayTest : public testing::Test {
     volume = open_volume("v1");
   }
 
-  proto::VolumeAssignment& add_volume(uint64_t id, uint64_t size = 2 * kExtentSize) {
+  proto::VolumeAssignment& add_volume(uint64_t id, uint64_t size = 2 * kExtentSize,
+                                      VolumeLayout layout = {}) {
     proto::VolumeAssignment& assignment = *assignments.add_volumes();
     assignment.set_volume_id(id);
     assignment.set_name("v" + std::to_string(id));
     assignment.set_size_bytes(size);
+    set_layout(assignment, layout);
     assignment.set_grant(1);
     assignment.set_consistency_group_id(id);
-    for (uint32_t index = 0; index < get_group_count(size); ++index) {
+    for (uint32_t index = 0; index < layout.get_group_count(size); ++index) {
       proto::GroupPlacement& placement = *assignment.add_groups();
       placement.set_group_id(1000 * id + index);
       for (NodeId node_id = 1; node_id <= kReplicaCount; ++node_id) {

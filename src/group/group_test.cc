@@ -30,24 +30,61 @@ TEST(PlaceholderTest, MatchesNeitherTheChecksumNorItsComplement) {
 }
 
 TEST(LayoutTest, GroupSizesIncludeAPartialExtent) {
-  constexpr uint64_t kSize = (kExtentsPerStripe + 9) * kExtentSize + 512;
-  EXPECT_EQ(get_group_size(kSize, 7), kExtentsPerGroup * kExtentSize);
-  EXPECT_EQ(get_group_size(kSize, 8), 2 * kExtentSize);
-  EXPECT_EQ(get_group_size(kSize, 9), kExtentSize + 512);
-  EXPECT_EQ(get_group_size(kSize, 10), kExtentSize);
+  constexpr uint64_t kSize = (kExtentsPerSegment + 9) * kExtentSize + 512;
+  EXPECT_EQ(VolumeLayout{}.get_group_size(kSize, 7), kExtentsPerGroup * kExtentSize);
+  EXPECT_EQ(VolumeLayout{}.get_group_size(kSize, 8), 2 * kExtentSize);
+  EXPECT_EQ(VolumeLayout{}.get_group_size(kSize, 9), kExtentSize + 512);
+  EXPECT_EQ(VolumeLayout{}.get_group_size(kSize, 10), kExtentSize);
 }
 
 TEST(LayoutTest, MapsExtentsToDistinctLocationsInCountedGroups) {
   std::set<std::pair<uint32_t, BlockNumber>> locations;
   uint32_t group_count = 0;
-  for (uint64_t extent = 0; extent < kExtentsPerStripe + 20; ++extent) {
-    const BlockLocation location = locate_block(extent * kBlocksPerExtent + 5);
+  for (uint64_t extent = 0; extent < kExtentsPerSegment + 20; ++extent) {
+    const BlockLocation location = VolumeLayout{}.locate_block(extent * kBlocksPerExtent + 5);
     ASSERT_LT(location.block, kBlocksPerGroup);
     ASSERT_EQ(location.block % kBlocksPerExtent, 5);
     ASSERT_TRUE(locations.emplace(location.group_index, location.block).second);
     group_count = std::max(group_count, location.group_index + 1);
-    ASSERT_EQ(get_group_count(extent * kExtentSize + 1), group_count);
+    ASSERT_EQ(VolumeLayout{}.get_group_count(extent * kExtentSize + 1), group_count);
   }
+}
+
+TEST(LayoutTest, EachGroupHoldsItsBlocksContiguouslyInVolumeOrder) {
+  for (const VolumeLayout layout : {VolumeLayout{}, VolumeLayout{kSmallStripeSize}}) {
+    for (const uint64_t start : {uint64_t{0}, kSegmentSize - kExtentRowSize}) {
+      uint32_t group_count = layout.get_group_count(start);
+      for (uint64_t offset = start; offset < start + 2 * kExtentRowSize; offset += kBlockSize) {
+        const BlockLocation location = layout.locate_block(offset / kBlockSize);
+        const uint64_t group_offset = uint64_t{location.block} * kBlockSize;
+        ASSERT_EQ(layout.get_volume_block(location), offset / kBlockSize);
+        ASSERT_EQ(layout.get_group_size(offset, location.group_index), group_offset);
+        ASSERT_EQ(layout.get_group_size(offset + 512, location.group_index), group_offset + 512);
+        ASSERT_EQ(group_offset / kExtentSize, offset % kSegmentSize / kExtentRowSize);
+        group_count = std::max(group_count, location.group_index + 1);
+        ASSERT_EQ(layout.get_group_count(offset + 512), group_count);
+        uint64_t total_bytes = 0;
+        for (uint32_t index = 0; index < 3 * kGroupsPerStripe; ++index) {
+          total_bytes += layout.get_group_size(offset, index);
+        }
+        ASSERT_EQ(total_bytes, offset);
+      }
+    }
+  }
+}
+
+TEST(LayoutTest, SmallStripesSpreadAlignedOffsetsOverAllGroups) {
+  constexpr VolumeLayout kLayout{kSmallStripeSize};
+  for (uint64_t stride = kSmallStripeSize; stride <= kExtentSize; stride *= 2) {
+    std::set<uint32_t> group_indexes;
+    for (uint64_t offset = 0; offset < kExtentRowSize; offset += stride) {
+      group_indexes.insert(kLayout.locate_block(offset / kBlockSize).group_index);
+    }
+    EXPECT_EQ(group_indexes.size(), kGroupsPerStripe) << "stride=" << stride;
+  }
+  // Stored volumes depend on these values.
+  EXPECT_EQ(kLayout.locate_block(1024 + 3 * 16 + 5).group_index, 4);
+  EXPECT_EQ(kLayout.locate_block(1024 + 3 * 16 + 5).block, 8 * 16 + 5);
 }
 
 class GroupStateTest : public testing::Test {

@@ -10,6 +10,7 @@
 #include "base/buffer.h"
 #include "base/checksum.h"
 #include "base/interval_set.h"
+#include "group/layout.h"
 #include "group/membership.h"
 #include "group/types.h"
 
@@ -124,9 +125,10 @@ struct Fence {
   // The last grant with which the volume's writer has changed. See
   // gateway/export/handover_record.h.
   std::optional<uint64_t> handover_grant;
+  VolumeLayout layout;  // The writer's, which must be the group's. Unused if `session_id` is zero.
 
   STEADYDISK_FIELDS(attachment, session_id, revert_epoch, volume_revert_epoch)
-  STEADYDISK_FIELDS_SINCE(4, handover_grant, revert_intent)
+  STEADYDISK_FIELDS_SINCE(4, layout, handover_grant, revert_intent)
 };
 
 // The voters of `generation` have copied the clone's origin, which may be deleted from here on.

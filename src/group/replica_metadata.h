@@ -6,6 +6,7 @@
 
 #include "base/interval_set.h"
 #include "group/block_version.h"
+#include "group/layout.h"
 #include "group/types.h"
 
 namespace steadydisk {
@@ -50,9 +51,11 @@ struct ReplicaLabel {
   uint64_t volume_size_bytes = 0;
   uint64_t origin_volume_id = 0;
   SnapshotEpoch origin_snapshot_epoch = 0;
+  VolumeLayout layout;
 
   STEADYDISK_FIELDS(volume_id, group_index, volume_size_bytes, origin_volume_id,
                     origin_snapshot_epoch)
+  STEADYDISK_FIELDS_SINCE(kSmallStripeVersion, layout)
 };
 
 // A member's own durable state, which is not replicated.

@@ -17,7 +17,7 @@ using Term = uint64_t;
 using LogIndex = uint64_t;
 using SnapshotEpoch = uint64_t;
 
-// Numbers the blocks of one group, whose extents are concatenated in volume order.
+// Numbers the blocks of one group, whose stripe units are concatenated in volume order.
 using BlockNumber = uint32_t;
 
 inline constexpr uint32_t kBlockSize = 4096;

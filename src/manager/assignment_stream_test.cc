@@ -7,7 +7,7 @@ namespace steadydisk {
 namespace {
 
 constexpr uint64_t kVolumeSize = uint64_t{8} << 40;
-constexpr size_t kGroupCount = get_group_count(kVolumeSize);
+constexpr size_t kGroupCount = VolumeLayout{kSmallStripeSize}.get_group_count(kVolumeSize);
 
 // The test acts as a gateway that accepts group changes.
 class AssignmentStreamTest : public ManagerTest {
@@ -41,7 +41,8 @@ class AssignmentStreamTest : public ManagerTest {
       placements_[change.index()] = change.placement();
     }
     for (const proto::VolumeAssignment& volume : update.volumes()) {
-      EXPECT_EQ(placements_.size(), get_group_count(volume.size_bytes()));
+      EXPECT_EQ(placements_.size(),
+                VolumeLayout{kSmallStripeSize}.get_group_count(volume.size_bytes()));
     }
     revision_ = std::max(revision_, update.revision());
     send_heartbeat();
@@ -67,7 +68,7 @@ TEST_F(AssignmentStreamTest, SendsOnlyTheGroupsThatHaveChanged) {
   ASSERT_EQ(get_failure("limit_volumes { names: 'v' iops: 100 }"), "");
   EXPECT_EQ(change_count_, 0);
   ASSERT_EQ(get_failure(fmt::format("resize_volume {{ name: 'v' size_bytes: {} }}",
-                                    kVolumeSize + kStripeSize)),
+                                    kVolumeSize + kSegmentSize)),
             "");
   EXPECT_EQ(std::exchange(change_count_, 0), kGroupsPerStripe);
 

@@ -100,8 +100,8 @@ GroupState make_group_state(const proto::CreateReplica& creation) {
 }
 
 ReplicaLabel make_label(const proto::ReplicaLabel& label) {
-  return {label.volume_id(), label.group_index(), label.volume_size_bytes(),
-          label.origin_volume_id(), label.origin_snapshot_epoch()};
+  return {label.volume_id(),        label.group_index(),           label.volume_size_bytes(),
+          label.origin_volume_id(), label.origin_snapshot_epoch(), get_layout(label)};
 }
 
 OriginLocation make_origin_location(const proto::OriginNotice& notice) {

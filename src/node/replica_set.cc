@@ -55,7 +55,8 @@ Result<> ReplicaSet::create_replica(GroupId group_id, MemberId member_id, GroupS
   }
   if (const FormatVersion version = context_.runtime.versions.get_cluster_version();
       std::max(get_required_version(state), get_required_version(metadata)) > version) {
-    return make_error(ErrorCode::kUnsupportedVersion, "cluster_version={} has no spares", version);
+    return make_error(ErrorCode::kUnsupportedVersion, "cluster_version={} cannot store the replica",
+                      version);
   }
   return context_.store.create_replica(group_id, member_id, std::move(state))
       .map([&](StoredReplica* stored) {

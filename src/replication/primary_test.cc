@@ -43,6 +43,12 @@ TEST_F(PrimaryTest, AppliesAResentWriteOnceAcrossATakeover) {
             Reason::kOutOfOrder);
 }
 
+TEST_F(PrimaryTest, RefusesTheFenceOfAWriterWithAnotherLayout) {
+  const Fence fence{.attachment = {2, 1}, .session_id = 9, .layout = {kSmallStripeSize}};
+  EXPECT_EQ(get_reason(wait_for_reply(send_operation(1, fence))), Reason::kInvalid);
+  EXPECT_TRUE(write_block(1, 0, 1));
+}
+
 TEST_F(PrimaryTest, EveryMemberRefusesAFencedClientWithoutATakeover) {
   ASSERT_TRUE(commit_operation(1, Fence{{2, 0}, 0}));
   const Term term = get_status(1).term;

@@ -69,8 +69,8 @@ class CatalogMerge {
   void unpack_volumes() {
     for (proto::VolumeRecord& volume : std::exchange(catalog_.volumes, {})) {
       VolumeRecords& records = volumes_[volume.id()];
-      records.groups.resize(
-          get_group_count(std::max(volume.size_bytes(), volume.target_size_bytes())));
+      records.groups.resize(get_layout(volume).get_group_count(
+          std::max(volume.size_bytes(), volume.target_size_bytes())));
       // A volume that is leaving has a new id and still the former name.
       if (!volume.consistency_group().empty() &&
           volume.consistency_group_change() != proto::VolumeRecord::LEAVING) {

@@ -39,6 +39,13 @@ uint64_t VolumeEvidence::get_exported_size() const {
   return size_bytes;
 }
 
+uint32_t VolumeEvidence::get_stripe_size() const {
+  if (replicas.empty()) {
+    return assignments.empty() ? 0 : assignments.begin()->second->stripe_size_bytes();
+  }
+  return replicas.front()->label().stripe_size_bytes();
+}
+
 const proto::GroupPlacement* VolumeEvidence::find_placement(uint32_t index) const {
   for (const auto& [gateway, assignment] : assignments) {
     if (std::cmp_less(index, assignment->groups_size())) {

@@ -16,7 +16,7 @@ struct VolumeRecords {
   std::map<uint64_t, proto::SnapshotRecord> snapshots;  // By epoch. A new one has no id yet.
 
   uint32_t get_ready_group_count() const {
-    return volume.is_ready() ? get_group_count(volume.size_bytes()) : 0;
+    return volume.is_ready() ? get_layout(volume).get_group_count(volume.size_bytes()) : 0;
   }
 };
 
@@ -35,6 +35,8 @@ struct VolumeEvidence {
 
   // The largest that a gateway exports, or zero.
   uint64_t get_exported_size() const;
+  // For VolumeRecord.stripe_size_bytes. Every replica and assignment has the same.
+  uint32_t get_stripe_size() const;
   // Null unless a gateway has reported the group. One of release 0.2.0 reports none.
   const proto::GroupPlacement* find_placement(uint32_t index) const;
 };

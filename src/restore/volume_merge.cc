@@ -38,7 +38,8 @@ bool have_pending_groups_served(const VolumeRecords& records, const VolumeEviden
 // unless a gateway exports it.
 uint64_t find_size(const VolumeRecords& records, const VolumeEvidence& evidence) {
   const auto has_group = [&](uint32_t index) {
-    const size_t min_count = index < get_group_count(evidence.get_exported_size()) ? 1 : 2;
+    const size_t min_count =
+        index < get_layout(records.volume).get_group_count(evidence.get_exported_size()) ? 1 : 2;
     return evidence.find_placement(index) != nullptr ||
            (evidence.groups.contains(index) &&
             evidence.groups.at(index).member_ids.size() >= min_count);
@@ -49,8 +50,9 @@ uint64_t find_size(const VolumeRecords& records, const VolumeEvidence& evidence)
   }
   uint64_t size_bytes = records.volume.is_ready() ? records.volume.size_bytes() : 0;
   for (const uint64_t candidate : evidence.sizes) {
-    size_bytes =
-        get_group_count(candidate) <= group_count ? std::max(size_bytes, candidate) : size_bytes;
+    size_bytes = get_layout(records.volume).get_group_count(candidate) <= group_count
+                     ? std::max(size_bytes, candidate)
+                     : size_bytes;
   }
   return size_bytes;
 }
@@ -108,7 +110,8 @@ void adopt_placement(proto::GroupRecord& group, const proto::GroupPlacement& pla
 bool is_deleted(const VolumeEvidence& evidence, uint64_t epoch, uint64_t size_bytes) {
   return std::ranges::any_of(evidence.groups, [&](const auto& entry) {
     const proto::ReplicaInventory& replica = *entry.second.newest;
-    return entry.first < get_group_count(size_bytes) && replica.snapshot_epoch() >= epoch &&
+    return entry.first < get_layout(replica.label()).get_group_count(size_bytes) &&
+           replica.snapshot_epoch() >= epoch &&
            !std::ranges::binary_search(replica.live_epochs(), epoch);
   });
 }
@@ -441,6 +444,9 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bo
 bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_t unix_seconds,
                   FormatVersion cluster_version) {
   proto::VolumeRecord& volume = records.volume;
+  if (volume.name().empty()) {
+    volume.set_stripe_size_bytes(evidence.get_stripe_size());
+  }
   if (have_pending_groups_served(records, evidence)) {
     presume_groups_ready(records);
   }
@@ -455,24 +461,25 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
     volume.set_is_ready(true);
     volume.set_size_bytes(size_bytes);
     volume.clear_target_size_bytes();
-    records.groups.resize(get_group_count(size_bytes));
+    records.groups.resize(get_layout(records.volume).get_group_count(size_bytes));
   }
   size_t quorum_count = 0;
   bool lacks_groups = evidence.get_exported_size() > size_bytes;
-  for (uint32_t index = 0; index < get_group_count(size_bytes); ++index) {
+  for (uint32_t index = 0; index < get_layout(records.volume).get_group_count(size_bytes);
+       ++index) {
     if (const proto::GroupPlacement* placement = evidence.find_placement(index)) {
       adopt_placement(records.groups[index], *placement);
     }
   }
   for (const auto& [index, group] : evidence.groups) {
     lacks_groups |= group.newest->volume_size_bytes() > size_bytes;
-    if (index < get_group_count(size_bytes)) {
+    if (index < get_layout(records.volume).get_group_count(size_bytes)) {
       merge_group(records.groups[index], group);
       quorum_count += has_quorum(records.groups[index], group) ? 1 : 0;
     }
   }
   volume.clear_incomplete_merge();
-  if (lacks_groups || quorum_count < get_group_count(size_bytes)) {
+  if (lacks_groups || quorum_count < get_layout(records.volume).get_group_count(size_bytes)) {
     volume.mutable_incomplete_merge()->set_snapshot_epoch(recorded_epoch);
     volume.mutable_incomplete_merge()->set_lacks_groups(lacks_groups);
   }

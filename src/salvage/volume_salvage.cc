@@ -20,12 +20,14 @@ class VolumeSalvager {
         path_(std::move(path)),
         pool_(runtime, location.cluster_id()),
         reader_(loop, pool_),
-        report_{.inexact_cause = location.inexact_cause()} {}
+        report_{.inexact_cause = location.inexact_cause()} {
+    report_.stripe_size_bytes = layout_.stripe_size_bytes;
+  }
 
   Result<> salvage_group(uint32_t group_index, Callback<uint64_t>& on_progress) {
     const proto::VolumeLocation::Group& group = location_.groups(static_cast<int>(group_index));
     GroupSalvager salvager(reader_, group.id());
-    const uint64_t size_bytes = get_group_size(location_.size_bytes(), group_index);
+    const uint64_t size_bytes = layout_.get_group_size(location_.size_bytes(), group_index);
     probe_members(group, salvager, get_offset({group_index, 0}), size_bytes);
     GroupSalvager origin = probe_origin(group.origin());
     const auto block_count = static_cast<BlockNumber>((size_bytes + kBlockSize - 1) / kBlockSize);
@@ -33,17 +35,17 @@ class VolumeSalvager {
       const BlockRange extent{first, std::min(kBlocksPerExtent, block_count - first)};
       const Result<IntervalSet> uncertain =
           salvager.salvage_extent(extent, origin, [&](BlockRange blocks, const Buffer& data) {
-            return write_data(
-                get_offset({group_index, blocks.first}),
+            return write_blocks(
+                group_index, {blocks.first, blocks.get_end()},
                 data.empty() ? Buffer::allocate_zeroed(size_t{blocks.count} * kBlockSize) : data);
           });
       if (!uncertain) {
         return tl::unexpected(uncertain.error());
       }
-      for (const auto [begin, end] : uncertain->get_intervals()) {
-        const uint64_t offset = get_offset({group_index, static_cast<BlockNumber>(begin)});
-        report_.damaged_bytes.insert(
-            {offset, std::min(location_.size_bytes(), offset + (end - begin) * kBlockSize)});
+      for (const Interval blocks : uncertain->get_intervals()) {
+        for (const auto [begin, end] : list_volume_ranges(group_index, blocks)) {
+          report_.damaged_bytes.insert({begin, std::min(location_.size_bytes(), end)});
+        }
       }
       on_progress(scanned_bytes_ += uint64_t{extent.count} * kBlockSize);
     }
@@ -53,8 +55,8 @@ class VolumeSalvager {
   SalvageReport take_report() { return std::move(report_); }
 
  private:
-  static uint64_t get_offset(BlockLocation location) {
-    return get_volume_block(location) * kBlockSize;
+  uint64_t get_offset(BlockLocation location) const {
+    return layout_.get_volume_block(location) * kBlockSize;
   }
 
   void probe_members(const proto::VolumeLocation::Group& group, GroupSalvager& salvager,
@@ -101,6 +103,27 @@ class VolumeSalvager {
     return origin;
   }
 
+  std::vector<Interval> list_volume_ranges(uint32_t group_index, Interval blocks) const {
+    std::vector<Interval> ranges;
+    while (blocks.begin < blocks.end) {
+      ranges.push_back(layout_.get_first_volume_range(group_index, blocks));
+      blocks.begin += (ranges.back().end - ranges.back().begin) / kBlockSize;
+    }
+    return ranges;
+  }
+
+  Result<> write_blocks(uint32_t group_index, Interval blocks, const Buffer& data) const {
+    size_t data_offset = 0;
+    for (const auto [begin, end] : list_volume_ranges(group_index, blocks)) {
+      if (Result<> written = write_data(begin, data.get_slice(data_offset, end - begin));
+          !written) {
+        return written;
+      }
+      data_offset += end - begin;
+    }
+    return {};
+  }
+
   Result<> write_data(uint64_t offset, const Buffer& data) const {
     if (lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET) < 0) {
       return make_system_error(errno, "seek in", path_);
@@ -111,6 +134,7 @@ class VolumeSalvager {
   }
 
   const proto::VolumeLocation& location_;
+  VolumeLayout layout_ = get_layout(location_);
   const FileDescriptor& file_;
   std::string path_;
   NodePool pool_;

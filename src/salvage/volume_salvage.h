@@ -15,13 +15,14 @@ struct SalvageReport {
   // holders of an acknowledged write.
   struct InexactGroup {
     uint64_t group_id = 0;
-    uint64_t first_offset = 0;  // It holds every eighth extent of a stripe from here.
+    uint64_t first_offset = 0;  // Of its first stripe unit.
     uint64_t size_bytes = 0;
     std::string source_node;  // Empty if no member answered.
     std::vector<std::string> silent_nodes;
     std::vector<std::string> damaged_nodes;  // Rolled back, or with an unreadable log tail.
   };
 
+  uint32_t stripe_size_bytes = 0;
   std::vector<InexactGroup> inexact_groups;
   IntervalSet damaged_bytes;  // These have an old version, or zeros.
   std::string inexact_cause;  // Of the whole volume. See VolumeLocation.

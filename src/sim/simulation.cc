@@ -388,7 +388,7 @@ class Simulation {
   ViolationLog violations_;
   Cluster cluster_{world_, scenario_, violations_};
   TearMonitor tear_monitor_{cluster_};
-  Recorder recorder_{world_, violations_, tear_monitor_};
+  Recorder recorder_{world_, violations_, tear_monitor_, scenario_.layout};
   bool has_lost_blocks_ = false;
   SimulatedProcess clone_process_{world_, "clone"};
   SpaceChecker space_checker_{cluster_, violations_};

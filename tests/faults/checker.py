@@ -11,12 +11,12 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Iterator, NamedTuple, Sequence
 
-from faults.history import (CORRUPT, DISCONNECTED, EXTENT_BLOCK_COUNT, OK, READ_BACK_COMPLETE, ZERO,
+from faults.history import (CORRUPT, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO,
                             CopyRead, Event, Note, QuorumLoss, Reattachment, Request, SnapshotRead,
                             load_history)
 
 Address = tuple[int, int]  # (volume, block)
-MAX_ATOMIC_BLOCK_COUNT = 16
+STRIPE_UNIT_BLOCK_COUNT = 16
 
 
 class Write(NamedTuple):
@@ -73,10 +73,9 @@ def find_fence_times(requests: Sequence[Request]) -> dict[tuple[int, int, int], 
 
 def is_atomic_write(request: Request) -> bool:
     """A trim is excluded, because ZERO is not unique."""
-    end_in_extent = request.first_block % EXTENT_BLOCK_COUNT + len(request.values)
+    end_in_unit = request.first_block % STRIPE_UNIT_BLOCK_COUNT + len(request.values)
     return (request.kind == "write" and request.values[0] != ZERO
-            and len(request.values) <= MAX_ATOMIC_BLOCK_COUNT
-            and end_in_extent <= EXTENT_BLOCK_COUNT)
+            and end_in_unit <= STRIPE_UNIT_BLOCK_COUNT)
 
 
 def index_writes(requests: Sequence[Request]) -> dict[Address, BlockWrites]:

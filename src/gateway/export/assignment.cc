@@ -80,8 +80,8 @@ void PlacementList::copy_placements(
 
 bool Assignment::set_header(const proto::VolumeAssignment& received) {
   const size_t group_count = groups.get_groups().size();
-  if (received.size_bytes() == 0 || group_count == 0 ||
-      get_group_count(received.size_bytes()) > group_count ||
+  if (received.size_bytes() == 0 || group_count == 0 || !get_layout(received).is_valid() ||
+      get_layout(received).get_group_count(received.size_bytes()) > group_count ||
       std::ranges::any_of(received.snapshots(), [&](const proto::SnapshotExport& snapshot) {
         return snapshot.epoch() == 0 || snapshot.size_bytes() > received.size_bytes();
       })) {
@@ -107,7 +107,7 @@ void Assignment::append_encoded(StateFile::Parts& parts) const {
   const size_t prefix_index = parts.size();
   parts.insert(parts.end(), {nullptr, encoded_header});
   // The groups that a resize adds arrive before the new size, and must not be saved without it.
-  groups.append_encoded(get_group_count(header.size_bytes()), parts);
+  groups.append_encoded(get_layout(header).get_group_count(header.size_bytes()), parts);
   if (origin_groups) {
     origin_groups->append_encoded(origin_groups->get_groups().size(), parts);
   }

@@ -13,7 +13,7 @@ namespace steadydisk {
 namespace {
 
 // Bounds the pieces, and so the duration, of one allocation query.
-constexpr uint64_t kMaxAllocationQueryBytes = 32 * kExtentSize;
+constexpr uint64_t kMaxAllocationQueryBytes = 4 * kExtentRowSize;
 
 IoKind get_io_kind(const VolumeRequest& request) {
   if (request.is_write()) {
@@ -126,7 +126,7 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
     VolumeRequest request{.on_done = std::move(on_done), .kind = Kind::kChanges};
     if (const proto::SnapshotExport* base = find_base(base_name)) {
       request.base_epoch = base->epoch();
-      request.base_group_count = get_group_count(base->size_bytes());
+      request.base_size_bytes = base->size_bytes();
     } else if (!base_name.empty()) {
       request.error =
           make_error(ErrorCode::kNotFound,
@@ -219,10 +219,10 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   // A query answers only for a prefix of its range.
   static uint64_t clip_query_size(const VolumeRequest& request, uint64_t offset, uint64_t size) {
     if (request.is_change_query()) {
-      return std::min(size, kStripeSize - offset % kStripeSize);
+      return std::min(size, kSegmentSize - offset % kSegmentSize);
     }
     return request.kind == Kind::kAllocation
-               ? std::min(size, kMaxAllocationQueryBytes - offset % kExtentSize)
+               ? std::min(size, kMaxAllocationQueryBytes - offset % kExtentRowSize)
                : size;
   }
   void submit_request(uint64_t offset, uint64_t size, VolumeRequest&& request,

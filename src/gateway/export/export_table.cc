@@ -263,8 +263,8 @@ proto::GatewayInventory ExportTable::collect_inventory(bool with_groups) const {
     if (entry.has_header()) {
       proto::VolumeAssignment& volume = *inventory.add_volumes() = entry.get_header();
       if (with_groups) {
-        entry.assignment->groups.copy_placements(get_group_count(volume.size_bytes()),
-                                                 *volume.mutable_groups());
+        entry.assignment->groups.copy_placements(
+            get_layout(volume).get_group_count(volume.size_bytes()), *volume.mutable_groups());
       }
     }
   }

@@ -18,7 +18,8 @@ void GroupSet::update_clients() {
     origin_snapshot_epoch_ = header.origin_snapshot_epoch();
     updated_count_ = 0;
   }
-  group_count_ = std::max<size_t>(group_count_, get_group_count(header.size_bytes()));
+  group_count_ =
+      std::max<size_t>(group_count_, get_layout(header).get_group_count(header.size_bytes()));
   step_lifetime_.reset();
   update_next_clients();
 }

@@ -39,7 +39,7 @@ void NameChecker::start_check(SnapshotEpoch base_epoch, Check& check) {
        .is_background = base_epoch != 0,
        .needs_barrier = true,
        .base_epoch = base_epoch,
-       .base_group_count = 1,
+       .base_size_bytes = 1,
        .answered_end_offset = kSectorSize});
 }
 

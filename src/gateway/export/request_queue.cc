@@ -24,17 +24,18 @@ constexpr Duration kRepairCheckInterval = 250ms;
 // a guest are limited by the gateway, and taking turns would only make their replies a burst.
 uint32_t get_turn(const VolumeRequest& request, uint64_t offset) {
   const bool takes_turns = request.is_background || request.is_write();
-  return takes_turns ? locate_block(offset / kBlockSize).group_index : 0;
+  return takes_turns ? request.layout.locate_block(offset / kBlockSize).group_index : 0;
 }
 
 }  // namespace
 
 RequestQueue::RequestQueue(GatewayContext& context,
                            const std::vector<std::unique_ptr<GroupClient>>& groups,
-                           std::string name, SnapshotEpoch snapshot_epoch,
+                           VolumeLayout layout, std::string name, SnapshotEpoch snapshot_epoch,
                            Callback<const Error&> on_fenced)
     : context_(context),
       groups_(groups),
+      layout_(layout),
       name_(std::move(name)),
       snapshot_epoch_(snapshot_epoch),
       on_fenced_(std::move(on_fenced)),
@@ -44,6 +45,7 @@ RequestQueue::RequestQueue(GatewayContext& context,
 
 void RequestQueue::submit(VolumeRequest&& volume_request) {
   const auto request = requests_.insert(requests_.end(), Request{std::move(volume_request)});
+  request->layout = layout_;
   request->unsplit = {request->offset, request->end_offset};
   if (failure_ || request->error) {
     request->error = failure_ ? failure_ : request->error;
@@ -116,8 +118,10 @@ void RequestQueue::start_barrier_round() {
   std::set<uint32_t> group_indexes;
   for (const auto read : unadmitted_requests_) {
     for (uint64_t offset = read->offset; offset < read->end_offset;
-         offset = read->find_piece_end(offset)) {
-      group_indexes.insert(locate_block(offset / kBlockSize).group_index);
+         offset = read->find_span_end(offset)) {
+      for (const GroupRange& piece : read->list_pieces({offset, read->find_span_end(offset)})) {
+        group_indexes.insert(piece.group_index);
+      }
     }
   }
   ++standby_->barrier_round;
@@ -297,7 +301,7 @@ void RequestQueue::fill_window(Flow& flow) {
   while (is_serving_ && !flow.waiting.empty()) {
     const auto [waiting, is_overtaking] = select_request(flow);
     const auto request = waiting->request;
-    const Interval bytes = request->get_next_piece();
+    const Interval bytes = request->get_next_span();
     const size_t cost = get_transfer_cost(request->transfers_data() ? bytes.end - bytes.begin : 0);
     const Instant now = context_.pool.get_time();
     if (const Instant start_time = flow.window.get_start_time(cost); start_time > now) {
@@ -319,22 +323,25 @@ void RequestQueue::fill_window(Flow& flow) {
                                kOvertakingRatio * static_cast<int64_t>(cost);
       flow.next_turn = waiting->turn + 1;
     }
-    request->remove_piece(bytes);
+    request->remove_span(bytes);
     if (request->is_split()) {
       flow.waiting.erase(waiting);
     } else {
       waiting->turn = get_turn(*request, request->unsplit.begin);
     }
-    start_piece(request, bytes, cost);
+    for (const GroupRange& range : request->list_pieces(bytes)) {
+      start_piece(request, range, bytes.begin, cost);
+    }
   }
 }
 
-void RequestQueue::start_piece(std::list<Request>::iterator request, Interval bytes, size_t cost) {
-  const uint32_t group_index = locate_block(bytes.begin / kBlockSize).group_index;
+void RequestQueue::start_piece(std::list<Request>::iterator request, const GroupRange& group_range,
+                               uint64_t offset, size_t cost) {
+  const auto& [group_index, range] = group_range;
   const auto piece = request->pieces.emplace(request->pieces.end());
   piece->request = request;
   piece->group = groups_[group_index].get();
-  piece->bytes = bytes;
+  piece->range = group_range;
   piece->start_time = context_.pool.get_time();
   piece->cost = cost;
   piece->index = request->piece_count++;
@@ -342,13 +349,11 @@ void RequestQueue::start_piece(std::list<Request>::iterator request, Interval by
   if (!repair_check_timer_.is_pending()) {
     repair_check_timer_.start(kRepairCheckInterval, [this] { check_waiting_pieces(); });
   }
-  ByteRange range = request->get_piece_range(bytes);
-  range.is_at_volume_end = request->is_at_volume_end && bytes.end == request->end_offset;
   if (request->is_write()) {
     piece->operation.emplace<GroupWrite>(
         *piece->group, range,
         request->data.empty() ? Buffer()
-                              : request->data.get_slice(bytes.begin - request->offset, range.size),
+                              : request->data.get_slice(offset - request->offset, range.size),
         [this, piece](Result<> result) { handle_write(piece, std::move(result)); });
     return;
   }
@@ -360,7 +365,9 @@ void RequestQueue::start_piece(std::list<Request>::iterator request, Interval by
       [this, piece](Result<ReadReply> reply) { handle_read(piece, std::move(reply)); },
       GroupRead::Options{
           .is_background = request->is_background,
-          .base_epoch = group_index < request->base_group_count ? request->base_epoch : 0,
+          .base_epoch = group_index < layout_.get_group_count(request->base_size_bytes)
+                            ? request->base_epoch
+                            : 0,
           .needs_applied_watermark = request->needs_barrier || is_exclusive_query,
           .starts_with_barrier = request->needs_barrier || (is_exclusive_query && !has_watermark)});
 }
@@ -396,7 +403,7 @@ void RequestQueue::handle_read(std::list<Piece>::iterator piece, Result<ReadRepl
     record_latency(*piece, context_.base_read_latencies[node_id],
                    context_.pool.get_time() - piece->start_time);
   }
-  request.add_reply(piece->bytes, piece->index, *reply);
+  request.add_reply(piece->range, piece->index, *reply);
   finish_piece(piece, {});
 }
 
@@ -508,7 +515,7 @@ std::optional<RequestQueue::Wait> RequestQueue::find_oldest_piece() const {
     if (!request.is_background && !request.pieces.empty() &&
         (!oldest || request.pieces.front().start_time < oldest->start_time)) {
       const Piece& piece = request.pieces.front();
-      oldest = Wait{piece.start_time, locate_block(piece.bytes.begin / kBlockSize).group_index};
+      oldest = Wait{piece.start_time, piece.range.group_index};
     }
   }
   return oldest;

@@ -33,7 +33,8 @@ class RequestQueue {
 
   // `snapshot_epoch` is zero for the volume itself. `on_fenced` must call fail_requests().
   RequestQueue(GatewayContext& context, const std::vector<std::unique_ptr<GroupClient>>& groups,
-               std::string name, SnapshotEpoch snapshot_epoch, Callback<const Error&> on_fenced);
+               VolumeLayout layout, std::string name, SnapshotEpoch snapshot_epoch,
+               Callback<const Error&> on_fenced);
 
   void submit(VolumeRequest&& request);
   // Requests wait until this call.
@@ -68,7 +69,7 @@ class RequestQueue {
     std::list<Request>::iterator request;
     Instant start_time;
     GroupClient* group = nullptr;
-    Interval bytes;
+    GroupRange range;
     size_t cost = 0;  // Zero once it has left the window to wait for a repair.
     size_t index = 0;
     std::variant<std::monostate, GroupRead, GroupWrite> operation;
@@ -127,7 +128,9 @@ class RequestQueue {
   // Also releases the held writes that no longer overlap a waiting write.
   void dispatch_pieces(Flow& flow);
   void fill_window(Flow& flow);
-  void start_piece(std::list<Request>::iterator request, Interval bytes, size_t cost);
+  // `offset` is that of the span in the volume.
+  void start_piece(std::list<Request>::iterator request, const GroupRange& group_range,
+                   uint64_t offset, size_t cost);
   void record_latency(const Piece& piece, BaseLatency& base_latency, Duration latency);
   void handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply);
   void handle_write(std::list<Piece>::iterator piece, Result<> result);
@@ -140,6 +143,7 @@ class RequestQueue {
 
   GatewayContext& context_;
   const std::vector<std::unique_ptr<GroupClient>>& groups_;
+  VolumeLayout layout_;
   std::string name_;
   SnapshotEpoch snapshot_epoch_;
   Callback<const Error&> on_fenced_;

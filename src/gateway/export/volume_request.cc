@@ -7,18 +7,26 @@
 namespace steadydisk {
 namespace {
 
+// Bounds the time for one reply, in which one interval can cover every stripe unit of the group.
+constexpr size_t kMaxSplitsPerReply = kExtentsPerGroup;
+
 uint64_t round_down(uint64_t value, uint64_t unit) { return value - value % unit; }
 
-void append_volume_ranges(uint32_t group_index, const IntervalSet& blocks,
-                          std::vector<Interval>& ranges) {
-  for (const Interval& interval : blocks.get_intervals()) {
-    // Consecutive extents of a group are not adjacent in the volume.
-    for (uint64_t first = interval.begin, end = 0; first < interval.end; first = end) {
-      end = std::min(interval.end, round_down(first, kBlocksPerExtent) + kBlocksPerExtent);
-      const uint64_t block = get_volume_block({group_index, static_cast<BlockNumber>(first)});
-      ranges.push_back({block * kBlockSize, (block + end - first) * kBlockSize});
+// Returns the end of the volume's bytes for which `ranges` has every range of `blocks`.
+uint64_t append_volume_ranges(VolumeLayout layout, uint32_t group_index, const IntervalSet& blocks,
+                              std::vector<Interval>& ranges) {
+  size_t split_count = 0;
+  for (Interval rest : blocks.get_intervals()) {
+    while (rest.begin < rest.end) {
+      const Interval range = layout.get_first_volume_range(group_index, rest);
+      ranges.push_back(range);
+      rest.begin += (range.end - range.begin) / kBlockSize;
+      if (rest.begin < rest.end && ++split_count == kMaxSplitsPerReply) {
+        return range.end;
+      }
     }
   }
+  return UINT64_MAX;
 }
 
 IntervalSet merge_ranges(std::vector<Interval>& ranges, Interval bounds) {
@@ -32,63 +40,77 @@ IntervalSet merge_ranges(std::vector<Interval>& ranges, Interval bounds) {
 
 }  // namespace
 
-uint64_t VolumeRequest::find_piece_end(uint64_t piece_offset) const {
-  const uint64_t end = std::min(unsplit.end, round_down(piece_offset, kExtentSize) + kExtentSize);
-  const uint64_t block_offset = round_down(piece_offset, kBlockSize);
-  if (transfers_data()) {
-    return end - piece_offset <= kMaxPieceBytes ? end : block_offset + kMaxPieceBytes;
+uint64_t VolumeRequest::find_span_end(uint64_t span_offset) const {
+  const auto get_aligned_end = [&](uint64_t unit) {
+    return std::min(unsplit.end, round_down(span_offset, unit) + unit);
+  };
+  const uint64_t block_offset = round_down(span_offset, kBlockSize);
+  if (transfers_data() || (is_write() && end_offset - offset <= kMaxPieceBytes)) {
+    const uint64_t end = get_aligned_end(layout.stripe_size_bytes);
+    return end - span_offset <= kMaxPieceBytes ? end : block_offset + kMaxPieceBytes;
   }
   if (!is_write()) {
-    const bool is_last = piece_offset / kExtentSize == offset / kExtentSize + kGroupsPerStripe - 1;
-    return is_change_query() && is_last ? end_offset : end;
+    return get_aligned_end(is_change_query() ? kSegmentSize : kExtentRowSize);
   }
-  if (end_offset - offset <= kMaxPieceBytes) {
-    return end;
-  }
-  const bool is_partial_block = piece_offset != block_offset || end - piece_offset < kBlockSize;
-  return is_partial_block ? std::min(end, block_offset + kBlockSize) : round_down(end, kBlockSize);
+  const uint64_t end = get_aligned_end(kExtentRowSize);
+  const bool is_partial_block = span_offset != block_offset || end - span_offset < kBlockSize;
+  return is_partial_block ? get_aligned_end(kBlockSize) : round_down(end, kBlockSize);
 }
 
 // A partial last block has to be read first. That read would queue behind the other pieces, and
 // its round trip would add to theirs.
-Interval VolumeRequest::get_next_piece() const {
-  const uint64_t end = find_piece_end(unsplit.begin);
+Interval VolumeRequest::get_next_span() const {
+  const uint64_t end = find_span_end(unsplit.begin);
   return is_write() && end < unsplit.end && unsplit.end % kBlockSize != 0
              ? Interval{round_down(unsplit.end, kBlockSize), unsplit.end}
              : Interval{unsplit.begin, end};
 }
 
-void VolumeRequest::remove_piece(Interval piece) {
-  unsplit = piece.begin == unsplit.begin ? Interval{piece.end, unsplit.end}
-                                         : Interval{unsplit.begin, piece.begin};
+void VolumeRequest::remove_span(Interval span) {
+  unsplit = span.begin == unsplit.begin ? Interval{span.end, unsplit.end}
+                                        : Interval{unsplit.begin, span.begin};
 }
 
-ByteRange VolumeRequest::get_piece_range(Interval piece) const {
-  const auto [group_index, block] = locate_block(piece.begin / kBlockSize);
-  const uint64_t last_index =
-      is_change_query() ? (get_group_size(end_offset, group_index) - 1) / kBlockSize - block
-                        : (piece.end - 1) / kBlockSize - piece.begin / kBlockSize;
-  return {.blocks = {block, static_cast<uint32_t>(last_index + 1)},
-          .offset = static_cast<uint32_t>(piece.begin % kBlockSize),
-          .size = static_cast<uint32_t>(piece.end - piece.begin)};
+absl::InlinedVector<GroupRange, kGroupsPerStripe> VolumeRequest::list_pieces(Interval span) const {
+  absl::InlinedVector<GroupRange, kGroupsPerStripe> pieces;
+  uint32_t group_index = layout.locate_block(span.begin / kBlockSize).group_index;
+  for (uint64_t listed_bytes = 0; listed_bytes < span.end - span.begin;) {
+    const uint64_t begin = layout.get_group_size(span.begin, group_index);
+    if (const uint64_t end = layout.get_group_size(span.end, group_index); begin < end) {
+      const auto first = static_cast<BlockNumber>(begin / kBlockSize);
+      pieces.push_back(
+          {group_index,
+           {.blocks = {first, static_cast<uint32_t>((end - 1) / kBlockSize - first + 1)},
+            .offset = static_cast<uint32_t>(begin % kBlockSize),
+            .size = static_cast<uint32_t>(end - begin),
+            .is_at_volume_end = is_at_volume_end && span.end == end_offset}});
+      listed_bytes += end - begin;
+    }
+    group_index =
+        group_index - group_index % kGroupsPerStripe + (group_index + 1) % kGroupsPerStripe;
+  }
+  return pieces;
 }
 
-void VolumeRequest::add_reply(Interval piece, size_t piece_index, const ReadReply& reply) {
-  const ByteRange range = get_piece_range(piece);
-  const uint32_t group_index = locate_block(piece.begin / kBlockSize).group_index;
+void VolumeRequest::add_reply(const GroupRange& piece, size_t piece_index, const ReadReply& reply) {
+  const ByteRange& range = piece.bytes;
+  const auto append_ranges = [&](const IntervalSet& blocks, std::vector<Interval>& ranges) {
+    answered_end_offset = std::min(answered_end_offset,
+                                   append_volume_ranges(layout, piece.group_index, blocks, ranges));
+  };
   if (is_read()) {
     buffers.resize(std::max(buffers.size(), piece_index + 1));
     buffers[piece_index] = reply.data.get_slice(range.offset, range.size);
   } else if (is_change_query()) {
-    append_volume_ranges(group_index, reply.changes->changed_blocks, changed_ranges);
-    append_volume_ranges(group_index, reply.changes->data_blocks, data_ranges);
+    append_ranges(reply.changes->changed_blocks, changed_ranges);
+    append_ranges(reply.changes->data_blocks, data_ranges);
     if (const BlockNumber end = reply.changes->end_block; end < range.blocks.get_end()) {
-      answered_end_offset =
-          std::min(answered_end_offset, get_volume_block({group_index, end}) * kBlockSize);
+      answered_end_offset = std::min(
+          answered_end_offset, layout.get_volume_block({piece.group_index, end}) * kBlockSize);
     }
   } else {
     const IntervalSet blocks{{range.blocks.first, range.blocks.get_end()}};
-    append_volume_ranges(group_index, reply.allocated_blocks.get_intersection(blocks), data_ranges);
+    append_ranges(reply.allocated_blocks.get_intersection(blocks), data_ranges);
   }
 }
 

@@ -9,10 +9,17 @@
 
 namespace steadydisk {
 
-// A write of up to this size within one extent is one piece, and so atomic.
+// A write of up to this size within one stripe unit is one piece, and so atomic.
 inline constexpr size_t kMaxPieceBytes = size_t{64} << 10;
 
-// A client's request. It is split into pieces of one message, and collects their results.
+// The bytes of one group that one message covers.
+struct GroupRange {
+  uint32_t group_index = 0;
+  ByteRange bytes;
+};
+
+// A client's request. It is split into spans of the volume, whose pieces start together, and it
+// collects their results. A span with data has one piece, and any other has one for each group.
 struct VolumeRequest {
   using ReadCallback = Callback<Result<std::vector<Buffer>>>;
   using WriteCallback = Callback<Result<>>;
@@ -25,14 +32,12 @@ struct VolumeRequest {
   bool transfers_data() const { return is_read() || !data.empty(); }
 
   bool is_split() const { return unsplit.begin == unsplit.end; }
-  // A change query has one piece for each group of its stripe, which stands for all the group's
-  // blocks in the range.
-  uint64_t find_piece_end(uint64_t piece_offset) const;
-  // The piece lies at one end of `unsplit`.
-  Interval get_next_piece() const;
-  void remove_piece(Interval piece);
-  ByteRange get_piece_range(Interval piece) const;
-  void add_reply(Interval piece, size_t piece_index, const ReadReply& reply);
+  uint64_t find_span_end(uint64_t span_offset) const;
+  // The span lies at one end of `unsplit`.
+  Interval get_next_span() const;
+  void remove_span(Interval span);
+  absl::InlinedVector<GroupRange, kGroupsPerStripe> list_pieces(Interval span) const;
+  void add_reply(const GroupRange& piece, size_t piece_index, const ReadReply& reply);
   // Passes `error` or the result to `on_done` later, so that no caller is in mid-update then.
   void defer_completion(EventLoop& loop);
 
@@ -46,10 +51,10 @@ struct VolumeRequest {
   bool needs_barrier = false;  // The answer must reflect every entry that has committed before.
   bool is_at_volume_end = false;
   SnapshotEpoch base_epoch = 0;
-  // The groups after these were added by a resize, and do not have the base snapshot.
-  uint32_t base_group_count = 0;
+  uint64_t base_size_bytes = 0;  // The groups that a later resize has added lack the base snapshot.
   RequestTimes times;
 
+  VolumeLayout layout;
   Interval unsplit;
   std::optional<Error> error;
   std::vector<Buffer> buffers;  // By piece index.

@@ -26,8 +26,8 @@ VolumeSession::VolumeSession(GatewayContext& context, std::shared_ptr<const Assi
                   is_snapshot() ? start_queue() : on_change_();
                 }
               }),
-      requests_(context, groups_.get_clients(), name_, snapshot_epoch_,
-                [this](const Error& error) { end_session(error); }) {
+      requests_(context, groups_.get_clients(), get_layout(assignment_->header), name_,
+                snapshot_epoch_, [this](const Error& error) { end_session(error); }) {
   if (!is_snapshot() && attachment_.emplace(assignment_->header).is_standby()) {
     requests_.begin_standby(assignment_->header.grant(), [this] { on_change_(); });
   }
@@ -76,14 +76,17 @@ void VolumeSession::start_fence_round(uint64_t min_restart_count) {
   STEADYDISK_CHECK(!requests_.is_serving() && !attachment_->has_ended() && !fence_round_);
   const Attachment::Grant grant = attachment_->get_grant();
   const bool is_renewal = attachment_->get_state() == Attachment::State::kRenewing;
+  const VolumeLayout layout = get_layout(assignment_->header);
   fence_round_ = std::make_unique<FenceRound>(
       groups_.get_clients(),
       FenceRound::Options{.versions = context_.pool.get_runtime().versions,
-                          .fence = {{grant.number, min_restart_count}, session_id_},
+                          .fence = {.attachment = {grant.number, min_restart_count},
+                                    .session_id = session_id_,
+                                    .layout = layout},
                           .volume_id = assignment_->header.volume_id(),
                           .handover_grant = handover_grant_,
-                          .group_count = get_group_count(grant.size_bytes),
-                          .owned_group_count = is_renewal ? get_group_count(size_) : 0},
+                          .group_count = layout.get_group_count(grant.size_bytes),
+                          .owned_group_count = is_renewal ? layout.get_group_count(size_) : 0},
       *this);
 }
 

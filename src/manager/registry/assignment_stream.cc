@@ -23,6 +23,7 @@ void fill_volume_properties(const proto::VolumeRecord& record,
   assignment.set_volume_id(record.id());
   assignment.set_name(record.name());
   assignment.set_size_bytes(record.size_bytes());
+  assignment.set_stripe_size_bytes(record.stripe_size_bytes());
   assignment.set_consistency_group_id(record.consistency_group_id());
   assignment.set_snapshot_epoch(record.snapshot_epoch());
   *assignment.mutable_limits() = record.limits();
@@ -60,7 +61,8 @@ void fill_assignment(const ClusterState& state, const VolumeState& volume,
 
 void fill_volume_layout(const VolumeState& volume, proto::VolumeAssignment& assignment) {
   fill_volume_properties(volume.record, assignment);
-  for (uint32_t index = 0; index < get_group_count(volume.record.size_bytes()); ++index) {
+  for (uint32_t index = 0;
+       index < get_layout(volume.record).get_group_count(volume.record.size_bytes()); ++index) {
     fill_placement(volume.groups[index], *assignment.add_groups());
   }
 }
@@ -125,7 +127,8 @@ void AssignmentStream::add_volume(const VolumeState& volume, const ChangedGroups
     unsent_groups_.push_back({revision_->volumes_size() - 1, is_origin, source_id,
                               indexes.get_intersection({{0, count}})});
   };
-  add_groups(/*is_origin=*/false, record.id(), get_group_count(record.size_bytes()));
+  add_groups(/*is_origin=*/false, record.id(),
+             get_layout(record).get_group_count(record.size_bytes()));
   if (record.has_origin()) {
     add_groups(/*is_origin=*/true, record.origin().volume_id(),
                count_origin_groups(context_.state, volume));

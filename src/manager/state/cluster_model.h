@@ -314,7 +314,7 @@ struct VolumeState {
     return std::max(record.size_bytes(), record.target_size_bytes());
   }
   uint32_t get_ready_group_count() const {
-    return record.is_ready() ? get_group_count(record.size_bytes()) : 0;
+    return record.is_ready() ? get_layout(record).get_group_count(record.size_bytes()) : 0;
   }
 
   // Considers the ready groups.

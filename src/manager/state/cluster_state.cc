@@ -28,8 +28,8 @@ void prefetch_object(const Object& object) {
 }
 
 void append_planned_groups(VolumeState& volume) {
-  for (uint32_t index = volume.groups.size(); index < get_group_count(volume.get_planned_size());
-       ++index) {
+  for (uint32_t index = volume.groups.size();
+       index < get_layout(volume.record).get_group_count(volume.get_planned_size()); ++index) {
     volume.groups.push_back({.volume = &volume, .index = index});
   }
 }
@@ -421,8 +421,8 @@ void ClusterState::account_snapshots(VolumeState& volume) {
   // The groups that a resize has added have no cut for the earlier snapshots.
   std::vector<uint32_t> counts_by_group_count(volume.groups.size() + 1);
   for (const auto& [name, snapshot] : volume.snapshots) {
-    ++counts_by_group_count[std::min<size_t>(steadydisk::get_group_count(snapshot.size_bytes()),
-                                             volume.groups.size())];
+    ++counts_by_group_count[std::min<size_t>(
+        get_layout(volume.record).get_group_count(snapshot.size_bytes()), volume.groups.size())];
   }
   uint32_t snapshot_count = 0;
   for (GroupEntry& group : std::views::reverse(volume.groups)) {
@@ -575,7 +575,8 @@ void ClusterState::set_shared_racks(GroupEntry& group,
 }
 
 uint64_t ClusterState::get_expected_bytes(const GroupEntry& group) {
-  return get_group_size(group.volume->get_planned_size(), group.index);
+  return get_layout(group.volume->record)
+      .get_group_size(group.volume->get_planned_size(), group.index);
 }
 
 void ClusterState::index_group(GroupEntry& group) {

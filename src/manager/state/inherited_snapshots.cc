@@ -11,7 +11,8 @@ bool was_snapshot_cut(const VolumeState& volume, SnapshotEpoch epoch) {
   const uint64_t size_bytes =
       volume.snapshots.at(volume.inherited_snapshot_names.at(epoch)).size_bytes();
   return std::all_of(
-      volume.groups.begin(), volume.groups.begin() + get_group_count(size_bytes),
+      volume.groups.begin(),
+      volume.groups.begin() + get_layout(volume.record).get_group_count(size_bytes),
       [&](const GroupEntry& group) { return group.reported_snapshot_epoch >= epoch; });
 }
 

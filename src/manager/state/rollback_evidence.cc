@@ -28,7 +28,8 @@ bool lacks_snapshot(const GroupEntry& group, const proto::ReplicaReport& report)
       std::ranges::count_if(group.volume->snapshots, [&](const auto& entry) {
         const proto::SnapshotRecord& snapshot = entry.second;
         return snapshot.epoch() <= report.snapshot_epoch() &&
-               group.index < get_group_count(snapshot.size_bytes());
+               group.index <
+                   get_layout(group.volume->record).get_group_count(snapshot.size_bytes());
       });
   return std::cmp_less(report.live_snapshot_count(), expected_count);
 }
@@ -66,7 +67,8 @@ bool is_newer_replica(const ClusterState& state, const proto::ReplicaReport& rep
           (!group->is_ready() && report.volume_size_bytes() != 0) ||
           // The merge cannot always adopt a size that needs more groups, and their ids reveal it.
           (report.volume_size_bytes() > volume.size_bytes() &&
-           get_group_count(report.volume_size_bytes()) == get_group_count(volume.size_bytes())));
+           get_layout(volume).get_group_count(report.volume_size_bytes()) ==
+               get_layout(volume).get_group_count(volume.size_bytes())));
 }
 
 bool is_newer_assignment(const ClusterState& state, const VolumeState& volume,

@@ -39,7 +39,8 @@ std::string describe_unrepaired_versions(const ClusterState& state, const GroupE
     version_count = std::max(version_count, report.version_count());
     doubtful_count = std::max(doubtful_count, report.doubtful_version_count());
     for (const BlockNumber block : report.first_blocks()) {
-      offsets.insert(get_volume_block({group.index, block}) * kBlockSize);
+      offsets.insert(get_layout(group.volume->record).get_volume_block({group.index, block}) *
+                     kBlockSize);
     }
     awaited_ids.insert(report.awaited_member_ids().begin(), report.awaited_member_ids().end());
   }

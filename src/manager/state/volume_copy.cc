@@ -76,7 +76,9 @@ Result<> check_snapshot_is_unreferenced(const ClusterState& state,
 
 uint32_t count_origin_groups(const ClusterState& state, const VolumeState& volume) {
   return volume.record.has_origin()
-             ? get_group_count(get_referenced_snapshot(state, volume.record.origin()).size_bytes())
+             ? get_layout(volume.record)
+                   .get_group_count(
+                       get_referenced_snapshot(state, volume.record.origin()).size_bytes())
              : 0;
 }
 
@@ -98,7 +100,9 @@ Fence make_manager_fence(const ClusterState& state, const GroupEntry& group) {
     const proto::SnapshotRecord& snapshot = get_referenced_snapshot(state, record.revert());
     fence.volume_revert_epoch = snapshot.epoch();
     fence.revert_epoch =
-        group.index < get_group_count(snapshot.size_bytes()) ? snapshot.epoch() : 0;
+        group.index < get_layout(group.volume->record).get_group_count(snapshot.size_bytes())
+            ? snapshot.epoch()
+            : 0;
   }
   if (const proto::RevertIntent& intent = record.revert_intent();
       record.has_revert_intent() && intent.grant() == record.grant()) {
@@ -131,14 +135,16 @@ proto::CopyProgress make_copy_progress(const ClusterState& state, const VolumeSt
   progress.set_snapshot(state.get_volume(snapshot.volume_id()).record.name() + "@" +
                         snapshot.name());
   progress.set_total_bytes(is_clone ? snapshot.size_bytes() : record.size_bytes());
-  for (uint32_t index = 0; index < get_group_count(progress.total_bytes()); ++index) {
+  for (uint32_t index = 0;
+       index < get_layout(volume.record).get_group_count(progress.total_bytes()); ++index) {
     const GroupEntry& group = volume.groups[index];
     const GroupHealth health = assess_group(state, group);
     const BlockNumber cursor =
         is_clone ? get_base_cursor(health) : get_revert_cursor(volume, health);
     progress.set_done_bytes(
         progress.done_bytes() +
-        std::min(uint64_t{cursor} * kBlockSize, get_group_size(progress.total_bytes(), index)));
+        std::min(uint64_t{cursor} * kBlockSize,
+                 get_layout(volume.record).get_group_size(progress.total_bytes(), index)));
     if (cursor < kBlocksPerGroup && progress.stall_cause().empty()) {
       progress.set_stall_cause(describe_stalled_copy(state, group));
     }

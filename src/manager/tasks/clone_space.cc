@@ -19,13 +19,16 @@ uint64_t estimate_snapshot_bytes(const ClusterState& state, const proto::Snapsho
                                  uint32_t group_index) {
   const GroupEntry& group = state.get_volume(snapshot.volume_id()).groups[group_index];
   return std::min(assess_group(state, group).used_bytes,
-                  get_group_size(snapshot.size_bytes(), group_index));
+                  get_layout(state.get_volume(snapshot.volume_id()).record)
+                      .get_group_size(snapshot.size_bytes(), group_index));
 }
 
 uint64_t count_uncopied_bytes(const ClusterState& state, const VolumeState& clone) {
   const proto::SnapshotRecord& snapshot = get_referenced_snapshot(state, clone.record.origin());
   uint64_t size_bytes = 0;
-  for (uint32_t index = 0; index < get_group_count(snapshot.size_bytes()); ++index) {
+  for (uint32_t index = 0; index < get_layout(state.get_volume(snapshot.volume_id()).record)
+                                       .get_group_count(snapshot.size_bytes());
+       ++index) {
     const GroupEntry& group = clone.groups[index];
     const uint64_t final_bytes = estimate_snapshot_bytes(state, snapshot, index);
     for (const proto::MemberRecord& voter : group.record.voters()) {
@@ -79,7 +82,9 @@ Result<> check_clone_space(const ClusterState& state, const proto::SnapshotRefer
                            size_t clone_count) {
   const proto::SnapshotRecord& snapshot = get_referenced_snapshot(state, origin);
   uint64_t clone_bytes = 0;
-  for (uint32_t index = 0; index < get_group_count(snapshot.size_bytes()); ++index) {
+  for (uint32_t index = 0; index < get_layout(state.get_volume(snapshot.volume_id()).record)
+                                       .get_group_count(snapshot.size_bytes());
+       ++index) {
     clone_bytes += kReplicaCount * estimate_snapshot_bytes(state, snapshot, index);
   }
   std::vector<uint64_t> capacities = list_host_capacities(state);

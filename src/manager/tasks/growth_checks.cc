@@ -46,11 +46,13 @@ Result<> check_group_capacity(const AdminContext& context, size_t group_count) {
 
 }  // namespace
 
-Result<> check_new_volumes(const AdminContext& context, uint64_t size_bytes, size_t volume_count) {
+Result<> check_new_volumes(const AdminContext& context, const proto::VolumeRecord& record,
+                           size_t volume_count) {
   return check_cluster_count("volumes", context.state.get_volumes().size() + volume_count,
                              context.options.limits.volume_count)
       .and_then([&] {
-        return check_group_capacity(context, volume_count * get_group_count(size_bytes));
+        return check_group_capacity(
+            context, volume_count * get_layout(record).get_group_count(record.size_bytes()));
       });
 }
 

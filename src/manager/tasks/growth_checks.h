@@ -6,7 +6,8 @@
 namespace steadydisk {
 
 // Both also fail unless the groups can be placed.
-Result<> check_new_volumes(const AdminContext& context, uint64_t size_bytes, size_t volume_count);
+Result<> check_new_volumes(const AdminContext& context, const proto::VolumeRecord& record,
+                           size_t volume_count);
 Result<> check_new_groups(const AdminContext& context, const VolumeState& volume,
                           uint32_t group_count);
 

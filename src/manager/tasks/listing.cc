@@ -207,6 +207,7 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   info.set_attachment_id(compute_attachment_id(volume.record));
   info.set_name(volume.record.name());
   info.set_size_bytes(volume.record.size_bytes());
+  info.set_stripe_size_bytes(get_layout(volume.record).stripe_size_bytes);
   info.set_state(get_state_name(volume.record));
   info.set_gateway(volume.record.gateway());
   info.set_consistency_group(volume.record.consistency_group());
@@ -301,6 +302,7 @@ Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
     proto::VolumeLocation& location = *reply.mutable_location();
     location.set_cluster_id(state.get_cluster_id());
     location.set_size_bytes(volume->record.size_bytes());
+    location.set_stripe_size_bytes(volume->record.stripe_size_bytes());
     location.set_inexact_cause(describe_inexact_contents(volume->record));
     location.set_rewrite_version(fmt::format("{}/{}/{}", volume->record.id(),
                                              volume->record.revert_request_id(),

@@ -74,13 +74,15 @@ class ResizeTask final : public AdminTask {
         !confirmed || !*confirmed) {
       return confirmed;
     }
-    const bool needs_groups = get_group_count(size_bytes_) > volume.groups.size();
+    const bool needs_groups =
+        get_layout(volume.record).get_group_count(size_bytes_) > volume.groups.size();
     if (needs_groups) {
       if (!is_expired && state_.has_unreported_node()) {
         return std::nullopt;
       }
-      if (Result<> capacity = check_new_groups(context_, volume,
-                                               get_group_count(size_bytes_) - volume.groups.size());
+      if (Result<> capacity = check_new_groups(
+              context_, volume,
+              get_layout(volume.record).get_group_count(size_bytes_) - volume.groups.size());
           !capacity) {
         return capacity;
       }

@@ -20,6 +20,37 @@ void erase_volume(const AdminContext& context, VolumeState& volume) {
   }
 }
 
+// A volume below kExtentRowSize would need more groups with small stripes, and groups are limited.
+Result<VolumeLayout> select_layout(const ClusterState& state, const proto::VolumeRecord& record,
+                                   uint64_t requested_bytes) {
+  if (requested_bytes != 0 && requested_bytes != kSmallStripeSize &&
+      requested_bytes != kExtentSize) {
+    return make_error(ErrorCode::kInvalidArgument, "stripe_size_bytes={} is neither {} nor {}",
+                      requested_bytes, kSmallStripeSize, kExtentSize);
+  }
+  if (record.has_origin()) {
+    const VolumeLayout layout = get_layout(state.get_volume(record.origin().volume_id()).record);
+    if (requested_bytes != 0 && requested_bytes != layout.stripe_size_bytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a clone has the stripe_size_bytes={} of its origin, not {}",
+                        layout.stripe_size_bytes, requested_bytes);
+    }
+    return layout;
+  }
+  const bool has_small_stripes = state.get_cluster_version() >= kSmallStripeVersion;
+  if (requested_bytes == 0) {
+    return has_small_stripes && record.size_bytes() >= kExtentRowSize
+               ? VolumeLayout{kSmallStripeSize}
+               : VolumeLayout{};
+  }
+  if (requested_bytes == kSmallStripeSize && !has_small_stripes) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "stripe_size_bytes={} needs cluster version {}; run `upgrade finalize`",
+                      requested_bytes, kSmallStripeVersion);
+  }
+  return VolumeLayout{static_cast<uint32_t>(requested_bytes)};
+}
+
 // The record of a new volume, without its name. A clone is at least as large as its origin.
 Result<proto::VolumeRecord> make_volume_record(ClusterState& state,
                                                const proto::CreateVolumes& request) {
@@ -42,7 +73,12 @@ Result<proto::VolumeRecord> make_volume_record(ClusterState& state,
     record.mutable_origin()->set_volume_id((*origin)->volume_id());
     record.mutable_origin()->set_name(name.snapshot());
   }
-  return validate_volume_size(record.size_bytes()).map([&] { return std::move(record); });
+  return validate_volume_size(record.size_bytes())
+      .and_then([&] { return select_layout(state, record, request.stripe_size_bytes()); })
+      .map([&](VolumeLayout layout) {
+        set_layout(record, layout);
+        return std::move(record);
+      });
 }
 
 // A volume that this request has already created is no conflict.
@@ -67,6 +103,12 @@ Result<> check_name_is_free(ClusterState& state, const VolumeState* volume,
     return make_error(ErrorCode::kAlreadyExists,
                       "volume '{}' already exists, with size_bytes={} and consistency_group='{}'",
                       record.name(), record.size_bytes(), record.consistency_group());
+  }
+  if (const uint32_t stripe_size_bytes = get_layout(record).stripe_size_bytes;
+      request.stripe_size_bytes() != 0 && request.stripe_size_bytes() != stripe_size_bytes) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "volume '{}' already exists, with stripe_size_bytes={}", record.name(),
+                      stripe_size_bytes);
   }
   return {};
 }
@@ -201,7 +243,7 @@ class CreateVolumeTask final : public AdminTask {
       const size_t count = std::ranges::count_if(
           batch_->request.names(),
           [&](const std::string& name) { return state_.find_volume(name) == nullptr; });
-      batch_->admission = check_new_volumes(context_, record_.size_bytes(), count).and_then([&] {
+      batch_->admission = check_new_volumes(context_, record_, count).and_then([&] {
         return record_.has_origin() ? check_clone_space(state_, record_.origin(), count)
                                     : Result<>();
       });
@@ -214,10 +256,9 @@ class CreateVolumeTask final : public AdminTask {
       record_.set_id(existing->record.id());
       return check_name_is_free(state_, existing, batch_->request, record_.create_request_id());
     }
-    Result<> allowed =
-        check_consistency_group_size(state_, record_.consistency_group(), 1)
-            .and_then([&] { return admit_batch(); })
-            .and_then([&] { return check_new_volumes(context_, record_.size_bytes(), 1); });
+    Result<> allowed = check_consistency_group_size(state_, record_.consistency_group(), 1)
+                           .and_then([&] { return admit_batch(); })
+                           .and_then([&] { return check_new_volumes(context_, record_, 1); });
     allowed = allowed.and_then([&] {
       return state_.get_tenants().check_quota(
           record_.name(), {.provisioned_bytes = record_.size_bytes(), .volume_count = 1});

@@ -76,14 +76,14 @@ void AvailabilityChecker::update_probes(const proto::AdminReply& listing) {
     Probe& probe = probes_[name];
     probe.host = host;
     if (host->is_running()) {
-      host->get_process().post_completion(
-          probe.lifetime.bind([volume_name = name, &probe] { start_reads(volume_name, probe); }));
+      host->get_process().post_completion(probe.lifetime.bind(
+          [this, volume_name = name, &probe] { start_reads(volume_name, probe); }));
     }
   }
 }
 
 // Reads one block in each group of the first stripe.
-void AvailabilityChecker::start_reads(const std::string& name, Probe& probe) {
+void AvailabilityChecker::start_reads(const std::string& name, Probe& probe) const {
   if (probe.handle) {
     return;
   }
@@ -92,9 +92,11 @@ void AvailabilityChecker::start_reads(const std::string& name, Probe& probe) {
     return;
   }
   probe.handle = std::move(*handle);
-  probe.pending_read_count = std::min(get_group_count(probe.handle->get_size()), kGroupsPerStripe);
-  for (size_t extent = 0; extent < probe.pending_read_count; ++extent) {
-    probe.handle->read(extent * kExtentSize, kSectorSize, [&probe](const auto& result) {
+  const VolumeLayout layout = cluster_.get_scenario().layout;
+  probe.pending_read_count =
+      std::min(layout.get_group_count(probe.handle->get_size()), kGroupsPerStripe);
+  for (size_t index = 0; index < probe.pending_read_count; ++index) {
+    probe.handle->read(index * layout.stripe_size_bytes, kSectorSize, [&probe](const auto& result) {
       if (result && --probe.pending_read_count > 0) {
         return;
       }

@@ -32,7 +32,7 @@ class AvailabilityChecker {
   void schedule_round();
   void send_request(const proto::AdminRequest& request, Callback<proto::AdminReply&> on_reply);
   void update_probes(const proto::AdminReply& listing);
-  static void start_reads(const std::string& name, Probe& probe);
+  void start_reads(const std::string& name, Probe& probe) const;
   void check_status(const proto::ClusterStatus& status);
 
   Cluster& cluster_;

@@ -68,7 +68,8 @@ void CopyTracker::read_catalog() {
   }
   std::map<uint64_t, uint32_t> ready_counts;  // By volume id.
   for (const proto::VolumeRecord& volume : read_records<proto::VolumeRecord>(etcd, "volume")) {
-    ready_counts[volume.id()] = volume.is_ready() ? get_group_count(volume.size_bytes()) : 0;
+    ready_counts[volume.id()] =
+        volume.is_ready() ? get_layout(volume).get_group_count(volume.size_bytes()) : 0;
   }
   std::map<GroupId, Group> previous_groups = std::exchange(groups_, {});
   for (const proto::StripeRecord& stripe : read_records<proto::StripeRecord>(etcd, "stripe")) {

@@ -84,8 +84,9 @@ Violation read_versions(NodeHost& node, ReplicaSummary& summary, const LossPredi
     std::ranges::remove_copy_if(data.batch.versions, std::back_inserter(summary.versions),
                                 &BlockVersion::is_tombstone);
     for (const BlockVersion& version : data.corrupt_versions) {
-      if (may_be_lost && may_be_lost(label.volume_id,
-                                     get_volume_block({label.group_index, version.blocks.first}))) {
+      if (may_be_lost &&
+          may_be_lost(label.volume_id,
+                      label.layout.get_volume_block({label.group_index, version.blocks.first}))) {
         // Members may store different substitutes for the data.
         summary.lost_versions.push_back({.blocks = version.blocks, .index = version.index});
       } else {

@@ -198,6 +198,9 @@ Scenario draw_scenario(Random& random, const FeatureSet& required_features) {
     return round.damage != Damage::kNone && round.damage < Damage::kHostLoss;
   });
   scenario.scrub_interval = has_damage || scenario.has_feature(Feature::kTailRot) ? 5s : 24h;
+  if (!scenario.has_feature(Feature::kUpgrade) && random.draw_chance(0.5)) {
+    scenario.layout = {kSmallStripeSize};
+  }
   return scenario;
 }
 
@@ -208,9 +211,10 @@ std::string format_scenario(const Scenario& scenario) {
       scenario.node_count, scenario.manager_count, scenario.device_size, scenario.log_cache_bytes,
       scenario.queue_depth, scenario.takes_snapshots, scenario.moves_attachments,
       scenario.recreates_volumes, scenario.fills_stores);
-  text += fmt::format(" clones={} reverts={} migrates={} resizes={} regroups={}",
-                      scenario.clones_volumes, scenario.reverts_volumes, scenario.migrates_volumes,
-                      scenario.resizes_volumes, scenario.regroups_volumes);
+  text += fmt::format(
+      " clones={} reverts={} migrates={} resizes={} regroups={} stripe_size_bytes={}",
+      scenario.clones_volumes, scenario.reverts_volumes, scenario.migrates_volumes,
+      scenario.resizes_volumes, scenario.regroups_volumes, scenario.layout.stripe_size_bytes);
   for (const auto& [name, feature] : list_features_by_name()) {
     text += scenario.has_feature(feature) ? " " + name : "";
   }

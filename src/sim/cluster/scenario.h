@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "group/layout.h"
 #include "io/profiled_device.h"
 #include "sim/cluster/feature.h"
 #include "simio/simulated_disk.h"
@@ -109,6 +110,7 @@ struct Scenario {
   bool reverts_volumes = false;
   bool regroups_volumes = false;
   bool fills_stores = false;
+  VolumeLayout layout;
 
   FeatureSet features;
   std::vector<Round> rounds;

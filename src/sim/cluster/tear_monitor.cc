@@ -64,7 +64,8 @@ void TearMonitor::record_torn_blocks() {
 void TearMonitor::record_torn_write(const StoredReplica& replica, const LogEntry& entry) {
   const GroupId group_id = replica.get_group_id();
   const BlockRange blocks = entry.get_mutation()->blocks;
-  const uint64_t first = get_volume_block({replica.get_metadata().label.group_index, blocks.first});
+  const uint64_t first = replica.get_metadata().label.layout.get_volume_block(
+      {replica.get_metadata().label.group_index, blocks.first});
   const Interval volume_blocks{first, first + blocks.count};
   for (BlockSets* sets : {&torn_blocks_, &lost_blocks_}) {
     for (auto& [first_sector, set] : *sets) {

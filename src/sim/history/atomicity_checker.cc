@@ -9,11 +9,11 @@ namespace steadydisk::sim {
 namespace {
 
 constexpr uint64_t kMaxAtomicSectors = (64 << 10) / kSectorSize;
-constexpr uint64_t kSectorsPerExtent = kExtentSize / kSectorSize;
 
-bool is_atomic(const WriteRecord& write) {
+bool is_atomic(const WriteRecord& write, VolumeLayout layout) {
+  const uint64_t unit_sectors = layout.stripe_size_bytes / kSectorSize;
   return write.sectors.end - write.sectors.begin <= kMaxAtomicSectors &&
-         write.sectors.begin / kSectorsPerExtent == (write.sectors.end - 1) / kSectorsPerExtent;
+         write.sectors.begin / unit_sectors == (write.sectors.end - 1) / unit_sectors;
 }
 
 // For each atomic write in `reads`, the completion of the first read that returned part of it.
@@ -23,7 +23,8 @@ std::map<WriteId, Tick> find_first_observations(const History& history,
   for (const ReadRecord& read : reads) {
     WriteId previous_value = kZeroValue;
     visit_sectors(read, [&](SectorAddress, WriteId value) {
-      if (std::exchange(previous_value, value) != value && is_atomic(history.writes[value])) {
+      if (std::exchange(previous_value, value) != value &&
+          is_atomic(history.writes[value], history.layout)) {
         Tick& time = times.try_emplace(value, kNever).first->second;
         time = std::min(time, read.completed);
       }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/interval_set.h"
+#include "group/layout.h"
 
 // What clients sent and got back. The checkers judge a run from this record alone.
 namespace steadydisk::sim {
@@ -81,6 +82,7 @@ struct History {
   std::vector<SnapshotRecord> snapshots;
   IntervalSet inherited_sectors;  // Of each clone or revert.
   std::vector<ChangeRecord> changes;
+  VolumeLayout layout;  // Of every volume.
 };
 
 // Finds the writes that cover a sector which some read has returned. `history` must outlive it.

@@ -15,13 +15,14 @@ class FillerFixture : public BackupFixture {
 
   void SetUp() override {
     BackupFixture::SetUp();
-    ASSERT_TRUE(execute_request("create_volumes { names: 'filler' size_bytes: 549755813888 }"));
+    ASSERT_TRUE(execute_request(
+        "create_volumes { names: 'filler' size_bytes: 549755813888 stripe_size_bytes: 4194304 }"));
     ASSERT_TRUE(execute_request("attach_volumes { names: 'filler' gateway: 'gateway0' }"));
     filler = open_export("filler");
   }
 
   static uint64_t get_filler_offset(uint32_t index) {
-    return get_volume_block({index % 64, index / 64 * kChunkBlocks}) * kBlockSize;
+    return VolumeLayout{}.get_volume_block({index % 64, index / 64 * kChunkBlocks}) * kBlockSize;
   }
   bool extend_filler() {
     std::optional<Result<>> result;

@@ -132,6 +132,17 @@ TEST_F(RestoreScenarioTest, RecoversAResizeThatAddedNoGroup) {
             8192);
 }
 
+TEST_F(RestoreScenarioTest, RecoversTheStripeSizeOfAVolumeWithoutARecord) {
+  take_backup();
+  ASSERT_TRUE(
+      execute_request("create_volumes { names: 'w' size_bytes: 131072 stripe_size_bytes: 65536 }"));
+  ASSERT_TRUE(execute_request("attach_volumes { names: 'w' gateway: 'gateway0' }"));
+  restore_backup();
+  const proto::VolumeInfo info = execute_request("list_volumes { name: 'w' }").value().volumes(0);
+  EXPECT_EQ(info.stripe_size_bytes(), 65536);
+  EXPECT_EQ(info.groups_size(), 2);
+}
+
 TEST_F(RestoreScenarioTest, EmptyEtcdStopsNoNodeOrGateway) {
   take_backup();
   cluster.get_managers().front()->crash(CrashKind::kKill);

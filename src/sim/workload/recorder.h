@@ -59,8 +59,11 @@ struct VolumeModel {
 // Builds the History of a run.
 class Recorder {
  public:
-  Recorder(SimulatedWorld& world, ViolationLog& violations, const TearMonitor& tear_monitor)
-      : world_(world), violations_(violations), tear_monitor_(tear_monitor) {}
+  Recorder(SimulatedWorld& world, ViolationLog& violations, const TearMonitor& tear_monitor,
+           VolumeLayout layout)
+      : world_(world), violations_(violations), tear_monitor_(tear_monitor) {
+    history_.layout = layout;
+  }
 
   const History& get_history() const { return history_; }
   ViolationLog& get_violations() { return violations_; }

@@ -337,7 +337,8 @@ bool RestoreWorkload::has_group_without_quorum(uint64_t volume_id) const {
       if (label.volume_id == volume_id && !replica->get_metadata().is_spare) {
         const uint64_t size_bytes =
             std::max(label.volume_size_bytes, replica->get_applied_state().head.volume_size_bytes);
-        copy_counts.resize(std::max<size_t>(copy_counts.size(), get_group_count(size_bytes)));
+        copy_counts.resize(
+            std::max<size_t>(copy_counts.size(), label.layout.get_group_count(size_bytes)));
         ++copy_counts.at(label.group_index);
       }
     }

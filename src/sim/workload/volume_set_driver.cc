@@ -49,8 +49,8 @@ uint64_t draw_volume_size(Random& random, const Scenario& scenario, bool is_fill
     return (scenario.has_feature(Feature::kNearlyFullStores) ? kGroupsPerStripe : 4) * kExtentSize;
   }
   if (scenario.has_feature(Feature::kThinVolumes)) {
-    return draw_one_of<uint64_t>(random, {1 << 30, uint64_t{10} << 30, kStripeSize,
-                                          kStripeSize + kExtentSize, uint64_t{100} << 30});
+    return draw_one_of<uint64_t>(random, {1 << 30, uint64_t{10} << 30, kSegmentSize,
+                                          kSegmentSize + kExtentSize, uint64_t{100} << 30});
   }
   // Nine extents put two in one group, and a size that is no multiple of an extent ends in part of
   // one.
@@ -203,6 +203,7 @@ void VolumeSetDriver::create_volumes() {
   proto::CreateVolumes& body = *request.mutable_create_volumes();
   add_volume_names(*body.mutable_names());
   body.set_size_bytes(volumes_.front()->get_size());
+  body.set_stripe_size_bytes(scenario_.layout.stripe_size_bytes);
   body.set_consistency_group(is_grouped_ ? consistency_group_ : "");
   if (clone_source_) {
     body.mutable_origin()->set_volume(clone_source_->volume->name);

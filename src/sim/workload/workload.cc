@@ -312,9 +312,11 @@ Violation Workload::check_groups_serving(const VolumeModel& volume) {
     return fmt::format("gateway{} does not export all of {}", *volume.gateway_index, volume.name);
   }
   RequestBatch batch(cluster_.get_world(), *handle, volume.name);
-  for (uint32_t index = 0; index < get_group_count(volume.get_size()); ++index) {
+  for (uint32_t index = 0;
+       index < cluster_.get_scenario().layout.get_group_count(volume.get_size()); ++index) {
     const SectorAddress first =
-        volume.sectors.begin + get_volume_block({index, kProbedBlock}) * kSectorsPerBlock;
+        volume.sectors.begin +
+        cluster_.get_scenario().layout.get_volume_block({index, kProbedBlock}) * kSectorsPerBlock;
     const Interval sectors{first, first + kSectorsPerBlock};
     handle->write(sectors, /*is_zeroes=*/false, [&, sectors](const Result<>& result) {
       batch.make_completion()(result);

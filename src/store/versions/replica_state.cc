@@ -13,7 +13,7 @@ namespace steadydisk {
 namespace {
 
 // Upper bounds on the fixed parts of encoded records.
-constexpr size_t kReplicaImageBytes = 313;
+constexpr size_t kReplicaImageBytes = 317;
 constexpr size_t kPartialCopyImageBytes = 96;
 constexpr size_t kEntryImageBytes = 84;
 
@@ -38,7 +38,7 @@ size_t get_image_bytes(const std::optional<T>& value) {
 
 // The size of the optional also covers the version prefix that its value gives the record.
 size_t get_image_bytes(const Fence& fence) {
-  return get_image_bytes(fence.revert_intent) +
+  return sizeof(fence.layout) + get_image_bytes(fence.revert_intent) +
          (fence.handover_grant ? sizeof(fence.handover_grant) : 0);
 }
 
