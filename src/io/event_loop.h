@@ -36,6 +36,10 @@ class EventLoop {
   // I/O: continue long work from a timer.
   virtual void defer(Callback<> callback) = 0;
 
+  // Runs `callback` on the loop's thread, in call order. It takes no lock, and is the only method
+  // that another thread may call. The loop must outlive the call.
+  virtual void post(Callback<> callback) = 0;
+
   // Runs `callback` when no other event is ready and all I/O has been submitted, which is never on
   // a saturated thread. Callbacks run in call order, one in each iteration. By default it is a
   // timer without delay.

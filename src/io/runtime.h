@@ -7,12 +7,15 @@
 
 namespace steadydisk {
 
+class ThreadedNetwork;
+
 // What a process may observe of its environment. The referents outlive every component.
 struct Runtime {
   EventLoop& loop;
   Network& network;
   RandomSource& random;
   VersionState& versions;
+  ThreadedNetwork* threaded_network = nullptr;  // Null unless the process has network threads.
 
   Random& get_random(ComponentName component) const { return random.get_generator(component); }
 };

@@ -22,6 +22,7 @@ void StallDetector::record_iteration(Instant due_time, Instant end_time) {
   due_time = std::max(due_time, std::exchange(last_end_time_, end_time));
   const Duration duration = end_time - due_time;
   iteration_latency_.record(duration);
+  busy_time_ += duration;
   record_load(duration, end_time);
   if (duration < kStallThreshold) {
     return;

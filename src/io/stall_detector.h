@@ -45,6 +45,9 @@ class StallDetector {
   Duration get_stall_overlap(Instant start_time, Instant end_time) const;
   // Of the latest complete window, which lasts kLoadWindow, or until the next iteration after that.
   const LoopLoad& get_load() const { return load_; }
+  // The total duration of the iterations, the last of which ended at get_last_end_time().
+  Duration get_busy_time() const { return busy_time_; }
+  Instant get_last_end_time() const { return last_end_time_; }
 
  private:
   struct Stall {
@@ -61,6 +64,7 @@ class StallDetector {
 
   Window window_;
   LoopLoad load_;
+  Duration busy_time_{};
   LatencyHistogram iteration_latency_;
   uint64_t stall_count_ = 0;
   std::array<Stall, 32> stalls_;  // The most recent first. Consecutive iterations are joined.

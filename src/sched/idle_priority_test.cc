@@ -17,6 +17,7 @@ class BusyLoop final : public EventLoop {
     return loop_.start_timer(deadline, std::move(callback));
   }
   void cancel_timer(TimerId id) override { loop_.cancel_timer(id); }
+  void post(Callback<> callback) override { defer(std::move(callback)); }
   void defer(Callback<> callback) override { loop_.defer(std::move(callback)); }
   void run_when_idle(Callback<> callback) override { idle_callback_ = std::move(callback); }
 

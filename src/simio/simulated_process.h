@@ -65,6 +65,7 @@ class SimulatedProcess final : public EventLoop, public Network {
   TimerId start_timer(Instant deadline, Callback<> callback) override;
   void cancel_timer(TimerId id) override;
   void defer(Callback<> callback) override;
+  void post(Callback<> callback) override { post_completion(std::move(callback)); }
 
   std::unique_ptr<Connection> connect(const std::string& address) override;
   Result<std::unique_ptr<Listener>> listen(

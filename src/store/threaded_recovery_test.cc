@@ -20,6 +20,7 @@ class ThreadedLoop final : public EventLoop {
     return loop_.start_timer(deadline, std::move(callback));
   }
   void cancel_timer(TimerId id) override { loop_.cancel_timer(id); }
+  void post(Callback<> callback) override { defer(std::move(callback)); }
   void defer(Callback<> callback) override { loop_.defer(std::move(callback)); }
   std::shared_ptr<void> start_tasks(size_t task_count, Task task, Callback<> on_done) override {
     max_task_count = std::max(max_task_count, task_count);

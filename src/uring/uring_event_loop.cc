@@ -57,10 +57,15 @@ UringEventLoop::~UringEventLoop() {
   if (handles_signals_) {
     signal_wake_descriptor = -1;
   }
+  // The callback that stopped the loop can run before its post() returns.
+  while (running_post_count_ > 0) {
+    sched_yield();
+  }
   // A callback may own an object whose destructor uses the loop.
-  while (!posted_.empty() || !completions_.empty() || !deferred_.empty() || !submissions_.empty() ||
-         timers_.get_next_deadline() != Instant::max()) {
-    for (auto* queue : {&posted_, &completions_, &deferred_, &submissions_}) {
+  while (last_posted_ != nullptr || !completions_.empty() || !deferred_.empty() ||
+         !submissions_.empty() || timers_.get_next_deadline() != Instant::max()) {
+    collect_posted_callbacks();
+    for (auto* queue : {&completions_, &deferred_, &submissions_}) {
       std::exchange(*queue, {});
     }
     timers_.cancel_all_timers();
@@ -77,11 +82,25 @@ void UringEventLoop::stop_on_termination_signals() {
 }
 
 void UringEventLoop::post(Callback<> callback) {
-  const std::lock_guard lock(posted_mutex_);
-  posted_.push_back(std::move(callback));
-  if (posted_.size() == 1) {
+  ++running_post_count_;
+  auto* const posted = new PostedCallback{std::move(callback)};
+  PostedCallback* previous = nullptr;
+  while (!last_posted_.compare_exchange_weak(previous, posted)) {
+    posted->previous = previous;
+  }
+  if (previous == nullptr) {
     eventfd_write(wake_descriptor_, 1);
   }
+  --running_post_count_;
+}
+
+void UringEventLoop::collect_posted_callbacks() {
+  const ptrdiff_t first_index = std::ssize(completions_);
+  for (std::unique_ptr<PostedCallback> posted(last_posted_.exchange(nullptr)); posted;
+       posted.reset(posted->previous)) {
+    completions_.push_back(std::move(posted->callback));
+  }
+  std::reverse(completions_.begin() + first_index, completions_.end());
 }
 
 void UringEventLoop::read_wake_descriptor() {
@@ -90,9 +109,7 @@ void UringEventLoop::read_wake_descriptor() {
     if (handles_signals_ && has_termination_signal.exchange(false)) {
       stop();
     }
-    const std::lock_guard lock(posted_mutex_);
-    std::ranges::move(posted_, std::back_inserter(completions_));
-    posted_.clear();
+    collect_posted_callbacks();
   });
   io_uring_prep_read(entry, wake_descriptor_, &wake_count_, sizeof(wake_count_), 0);
 }

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "base/result.h"
@@ -40,8 +40,6 @@ class UringEventLoop final : public EventLoop {
   void stop() { is_stop_requested_ = true; }
   // Makes SIGTERM and SIGINT call stop(). At most one loop in a process may use it.
   void stop_on_termination_signals();
-  // Runs `callback` on the loop's thread, in call order. Thread-safe.
-  void post(Callback<> callback);
 
   Instant get_time() const override { return std::chrono::steady_clock::now(); }
   std::chrono::system_clock::time_point get_wall_time() const override {
@@ -50,6 +48,7 @@ class UringEventLoop final : public EventLoop {
   TimerId start_timer(Instant deadline, Callback<> callback) override;
   void cancel_timer(TimerId id) override { timers_.cancel_timer(id); }
   void defer(Callback<> callback) override { deferred_.push_back(std::move(callback)); }
+  void post(Callback<> callback) override;
   void run_when_idle(Callback<> callback) override {
     idle_callbacks_.push_back(std::move(callback));
   }
@@ -64,6 +63,11 @@ class UringEventLoop final : public EventLoop {
   void post_completion(Callback<> callback) { completions_.push_back(std::move(callback)); }
 
  private:
+  struct PostedCallback {
+    Callback<> callback;
+    PostedCallback* previous = nullptr;
+  };
+
   UringEventLoop(EventLoopOptions options, std::unique_ptr<Ring> ring, int wake_descriptor);
 
   // Returns when the thread stopped being idle. The kernel's receives are not idle time.
@@ -72,6 +76,7 @@ class UringEventLoop final : public EventLoop {
   void run_expired_timers(Instant now);
   void run_callbacks(std::vector<Callback<>>& queue);
   void read_wake_descriptor();
+  void collect_posted_callbacks();
 
   EventLoopOptions options_;
   PollPolicy poll_policy_;
@@ -88,8 +93,8 @@ class UringEventLoop final : public EventLoop {
 
   int wake_descriptor_;  // An eventfd.
   uint64_t wake_count_ = 0;
-  std::mutex posted_mutex_;
-  std::vector<Callback<>> posted_;
+  std::atomic<PostedCallback*> last_posted_ = nullptr;
+  std::atomic<int> running_post_count_ = 0;
 };
 
 }  // namespace steadydisk

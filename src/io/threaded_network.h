@@ -1,0 +1,53 @@
+#pragma once
+
+#include <vector>
+
+#include "io/event_loop.h"
+#include "io/network.h"
+
+namespace steadydisk {
+
+// Another thread of the process. Only that thread may use `network`.
+struct NetworkThread {
+  EventLoop& loop;
+  Network& network;
+};
+
+// Utilizations of the owning loop. Offloading halves it, so the second is below half of the first.
+struct OffloadThresholds {
+  double start_utilization = 0.85;
+  double stop_utilization = 0.4;
+};
+
+// Opens connections whose system calls and TLS run on other threads. Their methods and handlers
+// run on `loop`. Only copies of bytes cross threads, and no thread takes a lock for that.
+class ThreadedNetwork final : public Network {
+ public:
+  // `threads` is not empty. They must run until the last connection has been destroyed.
+  ThreadedNetwork(EventLoop& loop, std::vector<NetworkThread> threads,
+                  OffloadThresholds thresholds = {})
+      : loop_(loop), threads_(std::move(threads)), thresholds_(thresholds) {}
+
+  // Uses the threads in round-robin order. The connection cannot pause, and
+  // never calls on_drain, which would wake `loop` for each send.
+  std::unique_ptr<Connection> connect(const std::string& address) override;
+  Result<std::unique_ptr<Listener>> listen(
+      const std::string& address, Callback<std::unique_ptr<Connection>> /*on_accept*/) override {
+    return make_error(ErrorCode::kInvalidArgument, "network threads cannot listen on address={}",
+                      address);
+  }
+
+  // True while `loop` is so busy that a request gains more than the two thread hops cost.
+  bool should_offload();
+
+ private:
+  EventLoop& loop_;
+  std::vector<NetworkThread> threads_;
+  OffloadThresholds thresholds_;
+  size_t connection_count_ = 0;
+  bool is_offloading_ = false;
+  Instant window_start_time_ = loop_.get_time();
+  Duration window_start_busy_time_ = loop_.get_stall_detector().get_busy_time();
+};
+
+}  // namespace steadydisk
