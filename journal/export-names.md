@@ -77,6 +77,7 @@ The remainder is thus the destruction of every copy of one fact, together with a
 Converting the ledger's ended records into marks would refuse a running guest whose volume has a former client. Dropping them would admit that client.
 So records from below version 4 stay in force, and admit their own client despite a mark. Later records are advisory. They still make an unforced detach wait for a guest that is
 about to reconnect, and identify a renamed or paused gateway on one machine. Deleting the ledger needs a replacement for those uses.
+A list of open leases in the state file is not one: without process ids a guest that has exited keeps its volume in use, and a close just before a crash is not saved.
 
 An export that ended below version 4 has no mark, so the rise marks all names of every gateway, except those of its present exports. `upgrade finalize --forget-clients` is the upgrade step.
 A separate command afterwards was not enough: the rolling upgrade test reads new snapshots all the time, and one was refused.

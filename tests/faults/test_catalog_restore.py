@@ -85,7 +85,9 @@ def test_fence_fails_while_silent_nodes_may_hold_a_lost_volume(make_cluster: Cal
     wait_until(lambda: cluster.run_command("volume", "attach", volume["name"], "--gateway",
                                            "gateway-0", check=False).returncode == 0,
                "the volume is attached")
-    cluster.assert_contents(volume["name"], make_data(1))
+    # The restore has lost the gateway's export marks, so the plain name is refused.
+    export = cluster.query_json("volume", "show", volume["name"])["nbd_export"]
+    cluster.assert_contents(export, make_data(1))
 
 
 def test_unusable_backup_changes_nothing(cluster: Cluster, tmp_path: Path) -> None:

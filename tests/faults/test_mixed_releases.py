@@ -60,7 +60,9 @@ def revert_group(cluster: Cluster, snapshot: str) -> None:
 def assert_group_contents(cluster: Cluster, image: bytes) -> None:
     cluster.run_command("volume", "attach", *VOLUME_NAMES, "--gateway", "gateway-0")
     for name in VOLUME_NAMES:
-        cluster.assert_contents(name, image)
+        # From cluster version 4 on, the gateway's restart has left the plain name marked.
+        export = cluster.query_json("volume", "show", name)["nbd_export"] or name
+        cluster.assert_contents(export, image)
 
 
 def test_group_reverts_under_each_release_and_after_the_rise(old_cluster: Cluster) -> None:

@@ -56,18 +56,9 @@ def wait_until(predicate, description):
 
 
 def connect_new_client(socket_path: str, export: str) -> nbd.NBD:
-    """Adds the present token to `export` if the gateway refuses the plain name."""
     handle = nbd.NBD()
-    handle.set_opt_mode(True)
     handle.set_export_name(export)
     handle.connect_unix(socket_path)
-    with contextlib.suppress(nbd.Error):
-        handle.opt_go()
-        return handle
-    names: list[str] = []
-    handle.opt_list(lambda name, _description: names.append(name))
-    handle.set_export_name(next((name for name in names if name.startswith(export + ":")), export))
-    handle.opt_go()
     return handle
 
 
