@@ -18,7 +18,6 @@ struct GuestRange {
 class GuestMemory {
  public:
   static constexpr size_t kMaxRegionCount = 256;
-  // Keeps one connection from exhausting the process's 128 TiB of addresses.
   static constexpr uint64_t kMaxMappedBytes = uint64_t{8} << 40;
   static constexpr uint64_t kMaxDirtyLogBytes = (uint64_t{1} << 48) / kLogPageBytes / 8;
 

@@ -251,6 +251,13 @@ TEST_F(ServerTest, LimitsTheConnectionsOfEachSocket) {
   EXPECT_TRUE(make_client()->connect_socket(get_path(get_token_name())));
 }
 
+TEST(MemoryMapperTest, ClientsCannotExhaustTheAddressSpace) {
+  const FileDescriptor file = create_unsealed_file(GuestMemory::kMaxMappedBytes * 16);
+  const auto mapping = MemoryMapper().map_file(FileDescriptor(dup(file.get())),
+                                               {MemoryMapper::kMaxProcessBytes + 1});
+  EXPECT_THAT(mapping.error().message, HasSubstr("all guests' memory exceeds"));
+}
+
 TEST(VhostUserPathTest, ShortensOnlyANameThatHasAToken) {
   EXPECT_EQ(make_vhost_user_path("/run", "tenant/db"), "/run/tenant+db.sock");
   const std::string name(128, 'a');

@@ -18,28 +18,34 @@ constexpr size_t kUnmapStepBytes = 8 << 20;
 
 // The mappings whose SIGBUS is survivable. The handler may lock the mutex, because the signal is
 // synchronous and no holder of the mutex accesses a mapping.
-class FaultRegistry {
+class MappingRegistry {
  public:
   struct Entry {
     size_t size_bytes;
     std::shared_ptr<std::atomic<bool>> has_fault;
   };
 
-  static FaultRegistry& get_instance() {
-    static auto* registry = new FaultRegistry();
+  static MappingRegistry& get_instance() {
+    static auto* registry = new MappingRegistry();
     return *registry;
   }
   void add_mapping(std::byte* start, Entry entry) {
     const std::lock_guard lock(mutex_);
+    mapped_bytes_ += entry.size_bytes;
     entries_.emplace(start, std::move(entry));
   }
   void remove_mapping(std::byte* start) {
     const std::lock_guard lock(mutex_);
-    entries_.erase(start);
+    mapped_bytes_ -= entries_.extract(start).mapped().size_bytes;
+  }
+  bool has_capacity(size_t size_bytes) {
+    const std::lock_guard lock(mutex_);
+    return entries_.size() < MemoryMapper::kMaxProcessMappingCount &&
+           mapped_bytes_ + size_bytes <= MemoryMapper::kMaxProcessBytes;
   }
 
  private:
-  FaultRegistry() {
+  MappingRegistry() {
     struct sigaction action {};
     action.sa_sigaction = handle_signal;
     action.sa_flags = SA_SIGINFO;
@@ -47,7 +53,7 @@ class FaultRegistry {
   }
 
   static void handle_signal(int signal_number, siginfo_t* info, void* /*context*/) {
-    FaultRegistry& registry = get_instance();
+    MappingRegistry& registry = get_instance();
     const bool is_from_kernel = info->si_code > 0;
     if (!is_from_kernel || !registry.replace_mapping(static_cast<std::byte*>(info->si_addr))) {
       sigaction(signal_number, &registry.previous_action_, nullptr);
@@ -73,11 +79,12 @@ class FaultRegistry {
   struct sigaction previous_action_ {};
   std::mutex mutex_;
   std::map<std::byte*, Entry> entries_;
+  uint64_t mapped_bytes_ = 0;
 };
 
 struct OwnedMapping : SharedMapping {
   ~OwnedMapping() {
-    FaultRegistry::get_instance().remove_mapping(pages.data());
+    MappingRegistry::get_instance().remove_mapping(pages.data());
     const size_t step_bytes = std::max(page_bytes, kUnmapStepBytes);
     for (size_t offset = 0; offset < pages.size(); offset += step_bytes) {
       munmap(pages.data() + offset, std::min(step_bytes, pages.size() - offset));
@@ -109,6 +116,11 @@ Result<MappingPointer> MemoryMapper::map_file(FileDescriptor file, FileRange ran
   const size_t skipped_bytes = range.offset % page_bytes;
   const size_t mapped_bytes =
       (skipped_bytes + range.size_bytes + page_bytes - 1) / page_bytes * page_bytes;
+  if (!MappingRegistry::get_instance().has_capacity(mapped_bytes)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "with size_bytes={}, all guests' memory exceeds {} bytes or {} mappings",
+                      range.size_bytes, kMaxProcessBytes, kMaxProcessMappingCount);
+  }
   void* start = mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE,
                      file.get(), static_cast<off_t>(range.offset - skipped_bytes));
   if (start == MAP_FAILED) {
@@ -121,7 +133,7 @@ Result<MappingPointer> MemoryMapper::map_file(FileDescriptor file, FileRange ran
   mapping->pages = {static_cast<std::byte*>(start), mapped_bytes};
   mapping->page_bytes = page_bytes;
   mapping->bytes = mapping->pages.subspan(skipped_bytes, range.size_bytes);
-  FaultRegistry::get_instance().add_mapping(mapping->pages.data(), {mapped_bytes, has_fault_});
+  MappingRegistry::get_instance().add_mapping(mapping->pages.data(), {mapped_bytes, has_fault_});
   return MappingPointer(mapping.release(), [workers = workers_](OwnedMapping* unused) {
     std::unique_ptr<OwnedMapping> owner(unused);
     if (workers != nullptr) {

@@ -22,6 +22,10 @@ using MappingPointer = std::shared_ptr<const SharedMapping>;
 // Copies share that flag, and may be used on any thread.
 class MemoryMapper {
  public:
+  // Half of the addresses and of the default vm.max_map_count, for all mappers together.
+  static constexpr uint64_t kMaxProcessBytes = uint64_t{64} << 40;
+  static constexpr size_t kMaxProcessMappingCount = 32768;
+
   // Unmapping a large guest takes seconds, so it runs on `workers`, which must outlive the
   // mappings. With null, the last owner unmaps.
   explicit MemoryMapper(WorkerPool* workers = nullptr) : workers_(workers) {}

@@ -123,7 +123,7 @@ void SocketDirectory::start_changes() {
     return;
   }
   running_references_ = std::exchange(pending_references_, {});
-  auto on_done = lifetime_.bind([this](Changes changes) { finish_changes(std::move(changes)); });
+  auto on_done = lifetime_.bind([this](Changes& changes) { finish_changes(changes); });
   worker_->submit_job(
       [this, changes = std::exchange(pending_changes_, {}), on_done]() mutable {
         for (auto& [export_name, change] : changes) {
@@ -133,13 +133,12 @@ void SocketDirectory::start_changes() {
             change.socket = create_socket(path);
           }
         }
-        loop_.post(
-            [changes = std::move(changes), on_done]() mutable { on_done(std::move(changes)); });
+        loop_.post([changes = std::move(changes), on_done]() mutable { on_done(changes); });
       },
       /*is_urgent=*/false);
 }
 
-void SocketDirectory::finish_changes(Changes changes) {
+void SocketDirectory::finish_changes(Changes& changes) {
   for (auto& [export_name, change] : changes) {
     if (!change.is_listening || pending_changes_.contains(export_name)) {
       continue;

@@ -39,7 +39,7 @@ class SocketDirectory {
   class Acceptor;
 
   void start_changes();
-  void finish_changes(Changes changes);
+  void finish_changes(Changes& changes);
 
   UringEventLoop& loop_;
   std::filesystem::path path_;
