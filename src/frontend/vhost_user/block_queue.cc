@@ -98,7 +98,8 @@ size_t BlockQueue::run_step() {
     if (const Result<> result = advance_requests(); !result) {
       is_halted_ = true;
       // A fault makes the ring read as zeros, which can cause any other error.
-      context_.on_failure(check_access().and_then([&] { return result; }).error());
+      const Result<> access = check_access();
+      context_.on_failure(access ? result.error() : access.error());
     }
   }
   if (!settings_.is_enabled && is_idle()) {
@@ -197,8 +198,10 @@ Result<bool> BlockQueue::parse_next_request() {
   if (!settings_.is_enabled && !virtqueue_->has_resubmissions()) {
     return false;
   }
+  const Instant now = context_.loop.get_time();
   const auto head = virtqueue_->find_next_head();
   if (!head || !*head) {
+    empty_time_ = now;
     return head.map([](const auto&) { return false; });
   }
   auto chain = virtqueue_->get_ring().parse_chain(**head);
@@ -214,7 +217,9 @@ Result<bool> BlockQueue::parse_next_request() {
                 .head = **head,
                 .chain = std::move(*chain),
                 .command = is_command_valid(command, context_.device) ? command : BlockCommand(),
-                .arrival_time = context_.loop.get_time()});
+                .arrival_time =
+                    std::max(empty_time_,
+                             context_.loop.get_stall_detector().get_earliest_arrival_time(now))});
         return true;
       });
 }

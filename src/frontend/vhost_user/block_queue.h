@@ -88,6 +88,7 @@ class BlockQueue final : public QueueScheduler::Task {
   bool is_halted_ = false;
   bool needs_interrupt_ = false;
   size_t step_cost_ = 0;
+  Instant empty_time_;  // When the available ring was last seen empty.
 
   // A request is in one of these four states until its result is in guest memory.
   std::list<Request> requests_;

@@ -100,6 +100,18 @@ TEST_F(BlockQueueTest, InterruptsOnlyAtTheEventIndex) {
   EXPECT_TRUE(take_interrupt());
 }
 
+TEST_F(BlockQueueTest, LatencyIncludesAStallOfTheLoop) {
+  Instant submission_time;
+  loop->defer([&] {
+    submission_time = loop->get_time();
+    add_request(kWrite, 0);
+    client->get_queue().publish_requests();
+    usleep(2 * StallDetector::kStallThreshold / 1us);
+  });
+  run_loop();
+  EXPECT_LE(volume.write_arrival_time.value(), submission_time);
+}
+
 TEST_F(BlockQueueTest, RingIndexesWrap) {
   for (int round = 0; round < 4400; ++round) {
     for (uint16_t slot = 0; slot < 15; ++slot) {

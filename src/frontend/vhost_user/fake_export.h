@@ -54,6 +54,7 @@ class FakeDirectory final : public VolumeDirectory {
   bool is_plain_name_refused = false;
   bool is_migrating = false;
   std::string stall_cause;
+  std::optional<Instant> write_arrival_time;
   int clean_end_count = 0;
 
  private:
@@ -91,7 +92,8 @@ class FakeDirectory final : public VolumeDirectory {
       });
     }
     void submit_write(uint64_t offset, Buffer data, WriteCallback on_done,
-                      const IoOptions& /*options*/) override {
+                      const IoOptions& options) override {
+      directory_.write_arrival_time = options.arrival_time;
       add_request(offset, data.size(), std::move(on_done), [data](std::span<std::byte> stored) {
         std::ranges::copy(data.get_bytes(), stored.begin());
       });
