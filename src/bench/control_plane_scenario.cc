@@ -214,11 +214,11 @@ class ControlPlaneRun : private LoadRun {
                             fleet_->get_statistics().replacement_host_count);
   }
 
-  // Rack 1 has under a third of the hosts, so the manager replaces a voter of every group.
+  // Rack 0 is the largest.
   void restart_rack() {
     wait_for_health(get_time(), 0);
     std::vector<uint32_t> host_indexes;
-    for (uint32_t index = 1; index < host_count_; index += shape_.rack_count) {
+    for (uint32_t index = 0; index < host_count_; index += shape_.rack_count) {
       host_indexes.push_back(index);
     }
     const std::vector<MemberId> original_ids = fleet_->list_member_ids(host_indexes);

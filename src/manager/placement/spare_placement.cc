@@ -36,19 +36,23 @@ bool shares_voter_host(const std::deque<NodeState>& nodes, const proto::GroupRec
   });
 }
 
-bool shares_voter_rack(const std::deque<NodeState>& nodes, const proto::GroupRecord& group,
-                       const NodeState& node) {
-  return !node.record.rack().empty() &&
-         std::ranges::any_of(group.voters(), [&](const proto::MemberRecord& voter) {
-           return nodes[voter.node_id() - 1].record.rack() == node.record.rack();
-         });
+RackOverlap get_rack_overlap(const std::deque<NodeState>& nodes, const proto::GroupRecord& group,
+                             const NodeState& node) {
+  RackOverlap overlap = RackOverlap::kNone;
+  for (const proto::MemberRecord& voter : group.voters()) {
+    if (const NodeState& peer = nodes[voter.node_id() - 1];
+        !node.record.rack().empty() && peer.record.rack() == node.record.rack()) {
+      overlap = std::max(overlap, peer.is_slow ? RackOverlap::kSlowVoter : RackOverlap::kFastVoter);
+    }
+  }
+  return overlap;
 }
 
 NodeId choose_spare_node(const std::deque<NodeState>& nodes, const proto::GroupRecord& group,
                          absl::FunctionRef<bool(const NodeState&)> is_allowed) {
   const size_t stride = get_search_stride(nodes.size());
   NodeId best_id = 0;
-  std::pair<bool, uint32_t> best_rank;
+  std::pair<RackOverlap, uint32_t> best_rank;
   size_t candidate_count = 0;
   for (size_t step = 1; step < nodes.size() && candidate_count < kCandidateCount &&
                         (best_id == 0 || step <= kMaxSearchLength);
@@ -57,8 +61,8 @@ NodeId choose_spare_node(const std::deque<NodeState>& nodes, const proto::GroupR
     if (!can_accept_spare(node) || !is_allowed(node) || shares_voter_host(nodes, group, node)) {
       continue;
     }
-    const std::pair rank(shares_voter_rack(nodes, group, node), node.spare_count);
-    candidate_count += rank.first ? 0 : 1;
+    const std::pair rank(get_rack_overlap(nodes, group, node), node.spare_count);
+    candidate_count += rank.first == RackOverlap::kNone ? 1 : 0;
     if (best_id == 0 || rank < best_rank) {
       best_id = node.record.id();
       best_rank = rank;

@@ -49,8 +49,12 @@ bool is_silent(const NodeState& node) {
 }
 
 // True if over a third of the nodes are silent, or over a third of the hosts, and at least three,
-// wholly.
+// wholly. The largest of three racks always has a third, so a silent rack raises the limit to 40%.
 bool is_silence_widespread(const ClusterState& state) {
+  const bool has_silent_rack = std::ranges::any_of(state.get_nodes(), &NodeState::is_rack_silent);
+  const auto exceeds_limit = [&](size_t silent_count, size_t count) {
+    return has_silent_rack ? 5 * silent_count > 2 * count : 3 * silent_count > count;
+  };
   absl::flat_hash_set<std::string_view> hosts;
   absl::flat_hash_set<std::string_view> live_hosts;
   size_t node_count = 0;
@@ -68,8 +72,8 @@ bool is_silence_widespread(const ClusterState& state) {
     }
   }
   const size_t silent_host_count = hosts.size() - live_hosts.size();
-  return 3 * silent_node_count > node_count ||
-         (silent_host_count > 2 && 3 * silent_host_count > hosts.size());
+  return exceeds_limit(silent_node_count, node_count) ||
+         (silent_host_count > 2 && exceeds_limit(silent_host_count, hosts.size()));
 }
 
 }  // namespace
@@ -162,8 +166,8 @@ void FailureDetector::run_tick() {
   if (now >= gathering_end_time_ + context_.options.node_timeout) {
     detect_silence();
   }
-  detect_mass_failure();
   rack_monitor_.update_racks();
+  detect_mass_failure();
   if (now - last_sample_time_ >= kSampleInterval) {
     sample_statistics();
     end_expired_maintenance();

@@ -46,5 +46,30 @@ TEST_F(OutageTest, TwoOfFourRacksStopInTurn) {
   expect_bounded_latency(3s);
 }
 
+TEST_F(OutageTest, LargestOfThreeRacksGetsSubstitutes) {
+  scenario.features = {Feature::kRacks};
+  scenario.node_count = 11;
+  start_loaded_cluster();
+  set_nodes_paused({0, 3, 6, 9}, true);
+  run_writes(1s);
+  expect_bounded_latency(3s);
+}
+
+TEST_F(OutageTest, SpareOfThreeRacksHidesAStallBesideASlowVoter) {
+  scenario.features = {Feature::kRacks};
+  scenario.rebalance_delay = 1s;
+  scenario.device_profile = DeviceProfile::kNvme;
+  start_cluster(/*volume_count=*/24);
+  cluster->get_nodes()[1]->get_disk().get_options().latency = {5ms, 5ms};
+  run_writes(4s);
+  for (const auto& node : cluster->get_nodes()) {
+    node->get_disk().set_hanging(true);
+    const Duration latency = run_writes(20ms).front().latency;
+    node->get_disk().set_hanging(false);
+    EXPECT_LT(std::max(latency, run_writes(100ms).front().latency) / 1us, 3ms / 1us)
+        << node->get_name();
+  }
+}
+
 }  // namespace
 }  // namespace steadydisk::sim
