@@ -30,6 +30,10 @@ admits it with `is_store_copy`. Until a manager answers, its members vote only w
 A flag that such a manager has left in the catalog counts as a missing confirmation. The store names its file only
 after an admission, never at a rise of the version, or a copy would admit itself by rule 4.
 
+A copy that was made before the finalization names no file either, as an independent tester (a model) noted. So a node that learns of version 4 while its store names none drops
+its members' messages until a manager admits it. Every frame of a finalized peer raises the version before it is delivered. Dropping needs no new argument, and unlike
+stopping the members it cannot race with a registration. An original meets this rule only if it restarts during the finalization.
+
 All block devices share one identity, so a file that is written to a device, or the reverse, is a copy too.
 
 A block-level image has the original's identity, and a false confirmation admits two files.

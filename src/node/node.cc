@@ -32,7 +32,7 @@ struct Node::Services {
           identity.save_to(*node.store_);
         })),
         transport(node.runtime_, identity, *node.store_, node.options_.ticket_keys,
-                  [this](ChannelId channel, Message&& message) {
+                  [this, &node](ChannelId channel, Message&& message) {
                     if (std::holds_alternative<ControlFrame>(message)) {
                       discovery.handle_message(channel, message);
                     } else if (const auto* pong = std::get_if<Pong>(&message)) {
@@ -40,7 +40,8 @@ struct Node::Services {
                     } else if (const auto* echo = std::get_if<Echo>(&message);
                                echo != nullptr && channel == 0 && session) {
                       session->record_echo(echo->token);
-                    } else if (memory_monitor.admit_message(channel, message)) {
+                    } else if (!may_be_old_copy(node.options_) &&
+                               memory_monitor.admit_message(channel, message)) {
                       replicas.dispatch_message(channel, std::move(message));
                     }
                   }),
@@ -70,6 +71,13 @@ struct Node::Services {
       peer_monitor.set_peer_present(peer.node_id, peer.node_id != identity.node_id);
     }
     peer_monitor.update_monitored_peers();
+  }
+
+  // A copy from before cluster version 4 names no file, so only a manager can tell it from the
+  // original.
+  bool may_be_old_copy(const NodeOptions& options) const {
+    return identity.cluster_version > kPreviousVersion && identity.file_identity == 0 &&
+           options.file_identity != 0;
   }
 
   // It precedes the members, whose first probes must name the address.

@@ -186,5 +186,38 @@ INSTANTIATE_TEST_SUITE_P(Clusters, RetiredCopiedStoreTest,
                          testing::Combine(testing::Values<size_t>(4, 5),
                                           testing::Values<size_t>(0, 1)));
 
+class UnfinalizedCopyTest : public CopiedStoreTest {
+ protected:
+  void SetUp() override {
+    select_cluster_version(kPreviousVersion);
+    CopiedStoreTest::SetUp();
+  }
+};
+
+TEST_F(UnfinalizedCopyTest, StoreThatNamesNoFileNeedsAManagerAfterTheFinalization) {
+  const SimulatedDisk::Image image = first.get_disk().get_image();
+  select_cluster_version(kNewestVersion);
+  world.run_for(10s);
+  ASSERT_TRUE(execute_request("finalize_upgrade {}"));
+  world.run_for(5s);
+  ASSERT_EQ(get_status().upgrade().cluster_version(), kNewestVersion);
+  manager.crash(CrashKind::kKill);
+  first.crash(CrashKind::kKill);
+  first.get_disk().restore_image(image);
+  first.start();
+  world.run_for(10s);
+  ASSERT_TRUE(write_chunk(0, 8));
+  world.run_for(5s);
+
+  lagging_voter.crash(CrashKind::kKill);
+  start_write(0, 9);
+  EXPECT_FALSE(wait_for_requests(30s));
+  manager.start();
+  lagging_voter.start();
+  EXPECT_TRUE(wait_for_requests());
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+  EXPECT_TRUE(verify_volume());
+}
+
 }  // namespace
 }  // namespace steadydisk::sim
