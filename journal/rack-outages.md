@@ -8,7 +8,7 @@ the full racks refused writes, because nothing was evictable any more.
 
 ## Policies
 
-T is the outage, R the time to copy a rack's data, and C the time to copy what changed. The table is by reasoning; only the first and the last policy were built.
+T is the outage, R the time to copy a rack's data, and C the time to copy what changed. This table is by reasoning, and the next is measured.
 
 | Policy | New writes have two voters for | Old data has two copies for | One more rack stalls a group for |
 | --- | --- | --- | --- |
@@ -19,6 +19,28 @@ T is the outage, R the time to copy a rack's data, and C the time to copy what c
 
 On six nodes with 2,048 groups, no group shared a rack 60 s after a pause of 10 s, and the second rack's outage stalled nothing. After a rebuilt rack's return at 60% use, 0.2.1 refused writes for 26 s.
 
+## Measured at 400 hosts
+
+`bench control-plane --three-racks` at `24126ca`: 96,000 groups, and 133 hosts away for 60 s. One run each, all three at once on an idle 32-core machine.
+The first three figures are means over the groups. Emulated fills take no time, so the second policy lacks R, which is hours for real data.
+
+| Policy | Two voters, s | Two complete copies, s | Two racks, s | From the return until every group has three racks, s | Copies discarded |
+| --- | --- | --- | --- | --- | --- |
+| Do nothing (`node_timeout=10m`) | 60.7 | 60.7 | 60.7 | 1.1 | 0 |
+| Rebuild at once, and keep the old copies (`rack_timeout=1s`) | 15.2 | 15.2 | 70.2 | 21.2 | 0 |
+| **The default** | 15.2 | 66.9 | 66.9 | 14.5 | 0 |
+
+The default buys 45 s with a third voter for 6 s more with two racks. "At once" is 15 s on average at this size, not the 1 s that the first table assumes. Doing nothing is not free either:
+in the simulator, 4 of 11 hosts without substitutes gave a write p99 of 6.0 ms, six times idle.
+
+The measurement found three bugs. The first two showed with an `-O1` build on a saturated machine, where the manager was about half as fast.
+
+- **44,863 of the 96,000 returned copies were discarded**, with `health` ok. The verification of each timed out while the group waited in the manager's own queue. A link whose answer was too old now
+  gets its next probe without another visit, which left 350. The timeout now also grows with the number of unsettled groups.
+- Changes of voters precede the sweep that renews the fill deferrals, so 26,000 fills started during the outage. The lease now allows 1 ms for each unsettled group.
+- The largest of three racks has over a third of the hosts, here 134. It counted as a mass failure and got no substitutes, and under overload so did a rack of 133. A silent rack now raises the limit to 40%,
+  and the scenario stops the largest rack.
+
 ## Details
 
 - A rack of one host is a host, and is rebuilt at once.
@@ -26,6 +48,5 @@ On six nodes with 2,048 groups, no group shared a rack 60 s after a pause of 10 
   retired member cannot move, so a drain or a working third rack ends the wait. The first version lost the members at a failover, while their nodes had not timed out yet.
 - A complete substitute hands its vote back as a move, so the returned copy is [verified](copy-health.md) first.
 - That substitute is evictable while the original catches up. If the rack fails again, it records the node's new `start_count`, or it would never be evictable again.
-- The fill deferral is a lease that the sweep renews. At 400,000 unsettled groups a sweep takes 12 s, so the lease grows with their number.
 - Each node counts its voters that share a rack. The balancer serves all such nodes in each tick, instead of one node of the cluster, and its budget grows with the nodes. Not measured at fleet size.
 - With three racks, the spare shares one with a voter. Those two [secure no write](bug-write-secured-in-one-rack.md).
