@@ -18,9 +18,12 @@ SectorWords make_sector(WriteId id, SectorAddress sector) {
   words[0] = kLabelMagic << 32 | id;
   words[1] = sector;
   uint64_t word = (sector * kOddMultiplier + id) * kOddMultiplier;
-  for (size_t index = 2; index < words.size(); ++index) {
+  for (size_t index = 4; index < words.size(); ++index) {
     words[index] = word += kOddMultiplier;
   }
+  // In an inline journal record, a sector header can separate the two words of one label.
+  words[2] = words[0];
+  words[3] = words[1];
   return words;
 }
 
