@@ -45,7 +45,8 @@ class ChecksumCollisionTest : public GroupFixture {
   }
   // Afterwards no member remembers the index of the empty mutation.
   void refuse_colliding_write(NodeId primary_id) {
-    ASSERT_TRUE(commit_operation(primary_id, Mutation{.sequence = colliding_write.sequence}));
+    const Mutation empty_mutation{.sequence = colliding_write.sequence};
+    ASSERT_TRUE(commit_operation(primary_id, empty_mutation));
     ASSERT_TRUE(commit_operation(primary_id, Barrier{}) && write_block(primary_id, 5, 3));
   }
   void expect_delayed_copy_refused(LogPosition request_watermark) {

@@ -1,5 +1,7 @@
 #include "replication/replica.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/check.h"
