@@ -1,0 +1,169 @@
+#include "repository/objects/directory_store.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "posix/partial_file.h"
+
+namespace steadydisk::repository {
+namespace {
+
+namespace fs = std::filesystem;
+
+class DirectoryStore final : public ObjectStore {
+ public:
+  explicit DirectoryStore(fs::path root) : root_(std::move(root)) {}
+
+  Result<> put_object(const std::string& key, std::string_view contents,
+                      uint64_t retain_until_unix_seconds) override {
+    if (retain_until_unix_seconds != 0) {
+      return make_lock_error(key);
+    }
+    const Result<PartialFile> file =
+        check_access(key).and_then([&] { return create_parent_directories(key); }).and_then([&] {
+          return PartialFile::open_file(root_ / key, /*keeps_contents=*/false);
+        });
+    if (!file) {
+      return tl::unexpected(file.error());
+    }
+    Result<> result =
+        write_bytes(file->get_descriptor(), root_ / key, std::as_bytes(std::span(contents)))
+            .and_then([&] { return file->publish_file(); });
+    if (!result) {
+      file->remove_partial_path();
+    }
+    return result;
+  }
+
+  Result<std::string> get_object(const ObjectId& id, Interval bytes) override {
+    if (const Result<> access = check_access(id.key); !access) {
+      return tl::unexpected(access.error());
+    }
+    const std::string path = root_ / id.key;
+    // Without O_NONBLOCK, opening a FIFO would wait for a writer.
+    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    if (!file.is_valid()) {
+      return make_system_error(errno, "read", path);
+    }
+    std::string contents(bytes.end - bytes.begin, '\0');
+    for (size_t offset = 0; offset < contents.size();) {
+      const ssize_t size = TEMP_FAILURE_RETRY(
+          pread(file.get(), &contents[offset], contents.size() - offset, bytes.begin + offset));
+      if (size < 0) {
+        return make_system_error(errno, "read", path);
+      }
+      if (size == 0) {
+        return make_error(ErrorCode::kCorruption, "{} is truncated: it ends before offset={}", path,
+                          bytes.end);
+      }
+      offset += size;
+    }
+    return contents;
+  }
+
+  Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {
+    const std::string directory = prefix.substr(0, prefix.rfind('/') + 1);
+    std::vector<ObjectInfo> objects;
+    const Result<> result =
+        (directory.empty() ? check_root() : check_access(directory.substr(0, directory.size() - 1)))
+            .and_then([&] { return collect_objects(directory, prefix, objects); });
+    if (!result) {
+      return tl::unexpected(result.error());
+    }
+    std::ranges::sort(objects, [](const ObjectInfo& left, const ObjectInfo& right) {
+      return left.id.key < right.id.key;
+    });
+    return objects;
+  }
+
+  Result<> delete_object(const ObjectId& id) override {
+    return check_access(id.key).and_then([&]() -> Result<> {
+      const std::string path = root_ / id.key;
+      if (unlink(path.c_str()) != 0 && errno != ENOENT) {
+        return make_system_error(errno, "delete", path);
+      }
+      // An interrupted call may have unlinked the file without this sync.
+      const Result<> synced = sync_parent_directory(path);
+      return synced || synced.error().code == ErrorCode::kNotFound ? Result<>() : synced;
+    });
+  }
+
+  Result<> extend_lock(const ObjectId& id, uint64_t /*retain_until_unix_seconds*/) override {
+    return make_lock_error(id.key);
+  }
+
+ private:
+  tl::unexpected<Error> make_lock_error(const std::string& key) const {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot lock key={}: the directory {} has no object lock", key,
+                      root_.string());
+  }
+
+  Result<> check_root() const {
+    if (std::error_code error; !fs::is_directory(root_, error)) {
+      return make_error(ErrorCode::kFailedPrecondition, "cannot open the directory {}: {}",
+                        root_.string(), error ? error.message() : "it is not a directory");
+    }
+    return {};
+  }
+
+  Result<> check_access(const std::string& key) const {
+    return validate_key(key).and_then([&] { return check_root(); });
+  }
+
+  // It also syncs an existing directory's entry, whose creator may have been interrupted.
+  Result<> create_parent_directories(const std::string& key) const {
+    fs::path path = root_;
+    for (const fs::path& component : fs::path(key).parent_path()) {
+      path /= component;
+      if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
+        return make_system_error(errno, "create directory", path.string());
+      }
+      if (Result<> synced = sync_parent_directory(path); !synced) {
+        return synced;
+      }
+    }
+    return {};
+  }
+
+  // `directory` is empty or ends with "/". Files that are deleted concurrently are omitted.
+  Result<> collect_objects(const std::string& directory, const std::string& prefix,
+                           std::vector<ObjectInfo>& objects) const {
+    std::error_code error;
+    for (fs::directory_iterator entry(root_ / directory, error), end; !error && entry != end;
+         entry.increment(error)) {
+      const std::string key = directory + entry->path().filename().string();
+      if (!key.starts_with(prefix) || !validate_key(key)) {
+        continue;
+      }
+      struct stat status {};
+      if (lstat(entry->path().c_str(), &status) != 0 && errno != ENOENT) {
+        return make_system_error(errno, "examine", entry->path().string());
+      }
+      if (S_ISREG(status.st_mode)) {
+        objects.push_back({{key, ""}, static_cast<uint64_t>(status.st_size)});
+      } else if (S_ISDIR(status.st_mode)) {
+        if (Result<> result = collect_objects(key + "/", prefix, objects); !result) {
+          return result;
+        }
+      }
+    }
+    if (error && error.value() != ENOENT) {
+      return make_system_error(error.value(), "list", (root_ / directory).string());
+    }
+    return {};
+  }
+
+  fs::path root_;
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectStore> make_directory_store(fs::path root) {
+  return std::make_unique<DirectoryStore>(std::move(root));
+}
+
+}  // namespace steadydisk::repository

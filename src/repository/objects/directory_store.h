@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "repository/objects/object_store.h"
+
+namespace steadydisk::repository {
+
+// Stores each object as the file `root`/KEY, without versions or object lock. It never creates
+// `root`, whose absence may mean that a file system is not mounted.
+std::unique_ptr<ObjectStore> make_directory_store(std::filesystem::path root);
+
+}  // namespace steadydisk::repository
