@@ -7,6 +7,7 @@ Usage: python3 -m faults.power_losses HISTORY_FILE --count COUNT --seed SEED
 import argparse
 import contextlib
 import random
+import signal
 import sys
 import time
 from pathlib import Path
@@ -30,7 +31,13 @@ class PowerLossInjector:
         self.unflushed_block_count = 0
 
     def cut_power(self) -> None:
-        """The devices hang first, in random order, so that each has commands in flight."""
+        """The devices hang first, in random order, so that each has commands in flight.
+
+        Half of the time one node is paused just before, so that takeovers are in progress too.
+        """
+        if self.random.random() < 0.5:
+            self.cluster.signal_process(self.random.choice(list(self.cluster.devices)),
+                                        signal.SIGSTOP)
         devices = self.random.sample(list(self.cluster.devices.values()), len(self.cluster.devices))
         for device in devices:
             for operation in ("write", "flush"):
@@ -92,6 +99,8 @@ def run_power_losses(cluster: ProcessCluster, options: argparse.Namespace) -> bo
     cluster.binaries = dict.fromkeys(daemons, OLD_BINARY if options.upgrade else BINARY)
     cluster.start_cluster(nodes=options.nodes, capacity_bytes=options.capacity_mib * MIB,
                           has_fault_device=True)
+    for device in cluster.devices.values():
+        device.set_delay(0.0002)  # A store inlines no data on a device that takes under 100 us.
     recorder = make_recorder(cluster, options.history, options.seed, options.workload)
     injector = PowerLossInjector(cluster, recorder, options.seed, options.garble)
     with recorder.record_load():
