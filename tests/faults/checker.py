@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Iterator, NamedTuple, Sequence
 
-from faults.history import (CORRUPT, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO,
+from faults.history import (ANY_GATEWAY_PID, CORRUPT, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO,
                             CopyRead, Event, Note, QuorumLoss, Reattachment, Request, SnapshotRead,
                             load_history)
 
@@ -65,9 +65,11 @@ def find_fence_times(requests: Sequence[Request]) -> dict[tuple[int, int, int], 
             first_successes[key] = min(first_successes[key], request.end)
     fence_times = {}
     successor_times: dict[int, float] = defaultdict(lambda: math.inf)
-    for key in sorted(first_starts, key=lambda key: (key[1], first_starts[key]), reverse=True):
+    for key in sorted(first_starts, reverse=True,
+                      key=lambda key: (key[1], key[2] == ANY_GATEWAY_PID, first_starts[key])):
         fence_times[key] = successor_times[key[0]]
-        successor_times[key[0]] = min(fence_times[key], first_successes[key])
+        if key[2] != ANY_GATEWAY_PID:
+            successor_times[key[0]] = min(fence_times[key], first_successes[key])
     return fence_times
 
 

@@ -5,10 +5,12 @@ Usage: python3 -m faults.continuous DIRECTORY --duration SECONDS --seed SEED
 
 import argparse
 import sys
+import tomllib
 from pathlib import Path
 from typing import Collection
 
 from faults.checker import report_violations
+from faults.history import ANY_GATEWAY_PID, OK, Request, load_history
 from faults.operations import OperationInjector
 from faults.recorder import Recorder
 from faults.workload import WORKLOADS
@@ -27,12 +29,16 @@ def make_recorder(cluster: Cluster, history_path: Path, seed: int = 0,
 
 def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int,
                           kinds: Collection[str], profile: str = "none", tls: bool = False,
-                          workload: str = "mixed") -> bool:
+                          workload: str = "mixed", uses_vhost_user: bool = False) -> bool:
     """`kinds` is a subset of KINDS. A device can hang only with a `profile` other than "none"."""
     cluster.start_cluster(
         nodes=5, gateways=2, managers=2, capacity="384MiB", profile=profile, tls=tls)
     history_path = cluster.directory / "history.jsonl"
     recorder = make_recorder(cluster, history_path, seed, workload)
+    if uses_vhost_user:
+        for name in recorder.sockets:
+            settings = tomllib.loads((cluster.directory / f"config/{name}.toml").read_text())
+            recorder.vhost_user_directories[name] = settings["vhost_user_directory"]
     injector = OperationInjector(cluster, recorder, seed)
     faults = injector.list_faults() if "faults" in kinds else []
     if "operations" in kinds:
@@ -41,6 +47,12 @@ def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int,
         faults.append(injector.hang_device)
     with recorder.record_load():
         injector.inject_faults(faults, duration_seconds)
+    if uses_vhost_user:
+        vhost_user_reply_count = sum(
+            isinstance(event, Request) and event.gateway_pid == ANY_GATEWAY_PID
+            and event.outcome == OK for event in load_history(history_path))
+        print(f"{vhost_user_reply_count=}")
+        assert vhost_user_reply_count > 0
     return report_violations(history_path)
 
 
@@ -53,12 +65,13 @@ def main() -> int:
     parser.add_argument("--device-profile", default="none", help="with nvme, devices also hang")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--workload", choices=WORKLOADS, default="mixed")
+    parser.add_argument("--vhost-user", action="store_true", help="for half of the clients")
     options = parser.parse_args()
     cluster = Cluster(options.directory)
     try:
         return 0 if run_continuous_faults(cluster, options.duration, options.seed, options.kinds,
                                           options.device_profile, options.tls,
-                                          options.workload) else 1
+                                          options.workload, options.vhost_user) else 1
     except Exception:
         print(cluster.run_command("status", "--json", check=False).stdout)
         raise

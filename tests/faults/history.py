@@ -11,6 +11,8 @@ BLOCK_SIZE = 4096
 BLOCK_MAGIC = b"FAULTBLK"
 EXTENT_BLOCK_COUNT = 1024
 # Values other than these two are the unique id of a write.
+# Of a request that a restarted gateway executes again.
+ANY_GATEWAY_PID = -1
 ZERO = 0
 CORRUPT = -1
 # Outcomes other than these two are the errno name of an NBD error reply.

@@ -22,6 +22,7 @@ from faults.connection import Connection, RequestError
 from faults.history import (DISCONNECTED, EXTENT_BLOCK_COUNT, OK, READ_BACK_COMPLETE, ZERO,
                             HistoryWriter, Note, Reattachment, Request, SnapshotRead, decode_blocks,
                             encode_block)
+from faults.vhost_user_connection import VhostUserConnection
 from faults.workload import WORKLOADS
 from support.cluster import BINARY, TIMEOUT_SECONDS, run_program, wait_until
 
@@ -31,6 +32,8 @@ BLOCK_COUNT = 8 * EXTENT_BLOCK_COUNT
 SCAN_BLOCK_COUNT = 256
 SNAPSHOT_INTERVAL_SECONDS = 5
 RETAINED_SNAPSHOT_COUNT = 3
+# A fenced vhost-user device answers nothing, so its client ends this many attachments later.
+MAX_FENCED_ATTACHMENT_COUNT = 3
 
 
 class Recorder:
@@ -41,6 +44,8 @@ class Recorder:
         """`command` runs steadydisk with the client file. `sockets` is keyed by gateway name."""
         self.command = command
         self.sockets = sockets
+        # By gateway name. Half of the clients of these gateways use vhost-user-blk.
+        self.vhost_user_directories: dict[str, str] = {}
         self.history = HistoryWriter(history_path)
         self.random = random.Random(seed)
         self.workload = WORKLOADS[workload]
@@ -96,8 +101,8 @@ class Recorder:
             if task.done():
                 task.result()
 
-    def submit_request(self, connection: Connection, attachment: int, kind: str, volume: int,
-                       first_block: int, block_count: int,
+    def submit_request(self, connection: Connection | VhostUserConnection, attachment: int,
+                       kind: str, volume: int, first_block: int, block_count: int,
                        queue_index: int = 0) -> Callable[[], bool]:
         """Sends one "read", "write" or "trim".
 
@@ -132,8 +137,8 @@ class Recorder:
                     first_block: int, block_count: int) -> bool:
         return self.submit_request(connection, attachment, kind, volume, first_block, block_count)()
 
-    def run_random_requests(self, connection: Connection, attachment: int, volume: int,
-                            generator: random.Random) -> bool:
+    def run_random_requests(self, connection: Connection | VhostUserConnection, attachment: int,
+                            volume: int, generator: random.Random) -> bool:
         """Records `queue_depth` concurrent requests, and returns whether all succeeded."""
         pending = []
         for queue_index in range(self.workload.queue_depth):
@@ -147,16 +152,23 @@ class Recorder:
                 connection, attachment, kind, volume, block, block_count, queue_index))
         return all([record_reply() for record_reply in pending])
 
-    def run_client(self, volume: int, attachment: int, socket_path: str, seed: float) -> None:
+    def run_client(self, volume: int, attachment: int, gateway: str, seed: float,
+                   uses_vhost_user: bool) -> None:
         """After a reattachment, keeps using the old connection until a request fails."""
         generator = random.Random(seed)
 
         def is_cancelled() -> bool:
+            if uses_vhost_user and self.attachment > attachment + MAX_FENCED_ATTACHMENT_COUNT:
+                return True
             # Only a fenced gateway may leave a request unanswered at the end of the load.
             return self.is_aborted or (self.stopping.is_set() and attachment != self.attachment)
         while not self.stopping.is_set() and attachment == self.attachment:
             try:
-                connection = Connection(socket_path, self.volumes[volume], is_cancelled)
+                name = self.volumes[volume]
+                connection = (
+                    VhostUserConnection(f"{self.vhost_user_directories[gateway]}/{name}.sock",
+                                        is_cancelled) if uses_vhost_user
+                    else Connection(self.sockets[gateway], name, is_cancelled))
             except RequestError:
                 time.sleep(0.05)
                 continue
@@ -197,10 +209,11 @@ class Recorder:
             self.ensure_admission(self.gateway, self.volumes, *command)
 
     def start_clients(self) -> None:
-        for volume in [*range(VOLUME_COUNT)] * self.workload.clients_per_volume:
+        for index, volume in itertools.product(range(self.workload.clients_per_volume),
+                                               range(VOLUME_COUNT)):
             self.tasks.append(self.executor.submit(
-                self.run_client, volume, self.attachment, self.sockets[self.gateway],
-                self.random.random()))
+                self.run_client, volume, self.attachment, self.gateway, self.random.random(),
+                self.gateway in self.vhost_user_directories and (index + volume) % 2 == 1))
 
     @contextlib.contextmanager
     def replace_attachment(self) -> Iterator[None]:

@@ -6,9 +6,9 @@ import random
 import pytest
 
 from faults.checker import check_history, report_violations
-from faults.history import (BLOCK_SIZE, CORRUPT, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO,
-                            CopyRead, HistoryWriter, Note, QuorumLoss, Reattachment, Request,
-                            SnapshotRead, decode_blocks, encode_block)
+from faults.history import (ANY_GATEWAY_PID, BLOCK_SIZE, CORRUPT, DISCONNECTED, OK,
+                            READ_BACK_COMPLETE, ZERO, CopyRead, HistoryWriter, Note, QuorumLoss,
+                            Reattachment, Request, SnapshotRead, decode_blocks, encode_block)
 
 
 def make_write(value, start, end, outcome=OK, volume=0, attachment=0, gateway_pid=1):
@@ -31,6 +31,10 @@ ORDERED_WRITES = [make_write(1, 2, 3), make_write(2, 4, 5, volume=1)]
 CASES = {
     "lost_write": ("P1/P2", [FIRST], make_read(ZERO, 3, 4), make_read(1, 3, 4)),
     "stale_read": ("P1/P2", [FIRST, make_write(2, 3, 6)], make_read(1, 7, 8), make_read(1, 5, 8)),
+    "resubmitted_write_of_a_replaced_attachment": (
+        "P1/P2", [UNANSWERED._replace(gateway_pid=ANY_GATEWAY_PID), make_write(3, 5, 6),
+                  make_write(4, 9, 10, attachment=1), make_write(5, 11, 12, attachment=1)],
+        make_read(2, 13, 14, attachment=1), make_read(2, 7, 8)),
     "lost_trim": ("P1/P2", [FIRST, make_write(ZERO, 3, 4)],
                   make_read(1, 5, 6), make_read(ZERO, 5, 6)),
     "unissued_value": ("P2/P7", [make_write(1, 5, 6)], make_read(1, 1, 2), make_read(1, 1, 7)),

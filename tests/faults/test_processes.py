@@ -194,3 +194,8 @@ def test_full_cluster_restarts_reads_and_resumes_writes(make_cluster, release):
             wait_until(lambda: try_write(handle, 3, offset), f"offset={offset} is writable")
     expected += make_image(3, full_offset, 8 * MIB)
     cluster.assert_contents("disk", expected.ljust(128 * MIB, b"\0"))
+
+
+def test_vhost_user_clients_keep_the_promises_during_faults(make_cluster):
+    assert run_continuous_faults(
+        make_cluster(), duration_seconds=0, seed=1, kinds=["faults"], uses_vhost_user=True)
