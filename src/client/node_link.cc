@@ -1,10 +1,13 @@
 #include "client/node_link.h"
 
+#include <algorithm>
+
 #include "base/backoff.h"
 #include "base/rare_path.h"
 #include "control/control_frame.h"
 #include "discovery/address_hash.h"
 #include "discovery/discovery.pb.h"
+#include "io/threaded_network.h"
 
 namespace steadydisk {
 namespace {
@@ -13,22 +16,98 @@ namespace {
 constexpr Duration kUnusedSamplingInterval = 10 * kSamplingInterval;
 constexpr Duration kConnectionTimeout = 2s;
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
-constexpr size_t kPaddingBytes = 8 << 10;  // A database page.
+constexpr uint64_t kUnsampledToken = Duration::max().count();  // Its reply is no latency sample.
+constexpr size_t kPaddingBytes = 8 << 10;                      // A database page.
 
 }  // namespace
 
 NodeLink::NodeLink(NodePool& pool, NodeId node_id)
     : pool_(pool),
       estimate_(pool.estimator_.get_estimate(node_id)),
-      dialer_(pool.runtime_, Hello{.cluster_id = pool.cluster_id_},
-              {.on_message = [this](Message&& message) { handle_message(std::move(message)); },
-               .on_close = [this](const Error&) { handle_close(); }},
-              &pool.tickets_) {}
+      direct_(make_connection(pool.runtime_.network, direct_,
+                              [this](const Error&) { handle_close(); })),
+      threaded_(make_connection(pool.runtime_.threaded_network != nullptr
+                                    ? *pool.runtime_.threaded_network
+                                    : pool.runtime_.network,
+                                threaded_, [this](const Error&) { handle_threaded_close(); })) {}
+
+NodeConnection NodeLink::make_connection(Network& network, NodeConnection& connection,
+                                         Callback<const Error&> on_close) {
+  const Runtime& runtime = pool_.runtime_;
+  return {Dialer(
+      {runtime.loop, network, runtime.random, runtime.versions},
+      Hello{.cluster_id = pool_.cluster_id_},
+      {.on_message = [this, &connection](
+                         Message&& message) { handle_message(connection, std::move(message)); },
+       .on_close = std::move(on_close)},
+      &pool_.tickets_)};
+}
 
 void NodeLink::set_address(const std::string& address) {
-  dialer_.set_address(address);
+  direct_.dialer.set_address(address);
+  threaded_.dialer.set_address(address);
   address_hash_ = hash_address(address);
-  reset_directory_digest();
+  reset_directory_digest(direct_);
+  reset_threaded_state();
+}
+
+// No request waits for the threaded connection to open or to recover.
+NodeConnection& NodeLink::select_connection() {
+  ThreadedNetwork* const network = pool_.runtime_.threaded_network;
+  if (network == nullptr || !network->should_offload() || is_suspect()) {
+    return direct_;
+  }
+  if (!is_threaded_usable_ && !threaded_silence_start_time_) {
+    send_message(threaded_, Ping{.token = kUnsampledToken});
+  }
+  return is_threaded_usable_ ? threaded_ : direct_;
+}
+
+void NodeLink::reset_threaded_state() {
+  reset_directory_digest(threaded_);
+  is_threaded_usable_ = false;
+  threaded_silence_start_time_.reset();
+  threaded_timer_.cancel();
+}
+
+void NodeLink::handle_threaded_close() {
+  reset_threaded_state();
+  notify_exchanges(/*is_connection_lost=*/true, &threaded_);
+}
+
+// Silence first causes a ping. If the node is then heard only on the direct connection, the
+// exchanges move to that.
+void NodeLink::check_threaded_silence() {
+  if (!threaded_silence_start_time_) {
+    if (std::ranges::none_of(exchanges_, [&](const auto& entry) {
+          return entry.second->connection_ == &threaded_;
+        })) {
+      return;
+    }
+    threaded_silence_start_time_ = pool_.get_time();
+  }
+  const Duration silence = pool_.get_time() - *threaded_silence_start_time_;
+  if (silence < get_probe_delay()) {
+    schedule_threaded_check(get_probe_delay() - silence, /*is_pinged=*/false);
+  } else if (!is_threaded_pinged_) {
+    send_message(threaded_, Ping{.token = kUnsampledToken});
+    schedule_threaded_check(get_probe_timeout(), /*is_pinged=*/true);
+  } else if (silence >= get_connection_timeout()) {
+    threaded_.dialer.reset_connection();
+    handle_threaded_close();
+  } else {
+    schedule_threaded_check(std::min(silence, kSamplingInterval), /*is_pinged=*/true);
+    if (silence_start_time_ > *threaded_silence_start_time_ &&
+        std::exchange(is_threaded_usable_, false)) {
+      count_rare_path<"client.network_thread_stalled">();
+      notify_exchanges(/*is_connection_lost=*/true, &threaded_);
+    }
+  }
+}
+
+void NodeLink::schedule_threaded_check(Duration delay, bool is_pinged) {
+  is_threaded_pinged_ = is_pinged;
+  threaded_timer_.start(delay, [this] { check_threaded_silence(); });
 }
 
 void NodeLink::set_down(bool is_down) {
@@ -47,7 +126,7 @@ NodeHealth NodeLink::poll_health() {
           compute_late_threshold(kSlowPeriod, pool_.estimator_.get_commit_latency(now)) ||
       (now < pool_.slow_nodes_expiry_time_ && pool_.slow_node_ids_.contains(estimate_.node_id));
   if (is_suspect()) {
-    if (observers_.empty()) {
+    if (exchanges_.empty()) {
       reset_if_silent();
     }
     send_probe(now, kFastSamplingInterval);
@@ -64,12 +143,12 @@ NodeHealth NodeLink::poll_health() {
     send_probe(now, is_stalled ? kFastSamplingInterval : kUnusedSamplingInterval);
   }
   return {is_suspect(), is_slow, device_delay_, estimate_.round_trip,
-          static_cast<uint32_t>(observers_.size())};
+          static_cast<uint32_t>(exchanges_.size())};
 }
 
 void NodeLink::send_keepalive() {
   if (unanswered_keepalive_count_++ == 0) {
-    dialer_.send(Ping{.token = Duration::max().count()});  // Its reply is no sample.
+    direct_.dialer.send(Ping{.token = kUnsampledToken});
   } else {
     send_probe(pool_.get_time());  // The failure detector replaces a connection that stays silent.
   }
@@ -88,9 +167,9 @@ void NodeLink::send_probe(Instant now, Duration min_interval, bool has_padding) 
   probe_time_ = now;
   const auto token = static_cast<uint64_t>(now.time_since_epoch().count());
   is_probe_pending_ =
-      (has_padding || needs_padding()) && dialer_.get_version() >= Echo().get_min_version()
-          ? send_message(Echo{token, Buffer::allocate_zeroed(kPaddingBytes)})
-          : send_message(pool_.contention_.make_ping(token, now));
+      (has_padding || needs_padding()) && direct_.dialer.get_version() >= Echo().get_min_version()
+          ? send_message(direct_, Echo{token, Buffer::allocate_zeroed(kPaddingBytes)})
+          : send_message(direct_, pool_.contention_.make_ping(token, now));
 }
 
 // Shows whether the client can hear any node.
@@ -103,26 +182,39 @@ void NodeLink::probe_reference_node() {
   }
 }
 
-bool NodeLink::send_request(const Message& message) {
+bool NodeLink::send_request(NodeConnection& connection, const Message& message) {
   send_probe(pool_.get_time(), estimate_.is_slow() ? kUnusedSamplingInterval : kSamplingInterval);
-  return send_message(message);
+  return send_message(connection, message);
 }
 
-bool NodeLink::send_message(const Message& message) {
-  if (dialer_.get_queued_bytes() > kMaxQueuedBytes || !dialer_.send(message)) {
-    set_down(true);
+bool NodeLink::send_message(NodeConnection& connection, const Message& message) {
+  const bool is_threaded = &connection == &threaded_;
+  if (connection.dialer.get_queued_bytes() > kMaxQueuedBytes || !connection.dialer.send(message)) {
+    if (!is_threaded) {
+      set_down(true);
+    }
     return false;
   }
   if (!std::exchange(is_reply_due_, true)) {
     silence_start_time_ = pool_.get_time();
   }
-  if (!silence_timer_.is_pending() && (!is_suspect() || !observers_.empty())) {
+  if (is_threaded && !threaded_silence_start_time_) {
+    threaded_silence_start_time_ = pool_.get_time();
+    if (!threaded_timer_.is_pending() || is_threaded_pinged_) {
+      schedule_threaded_check(get_probe_delay(), /*is_pinged=*/false);
+    }
+  }
+  if (!silence_timer_.is_pending() && (!is_suspect() || !exchanges_.empty())) {
     schedule_silence_check(get_probe_delay());
   }
   return true;
 }
 
-void NodeLink::handle_message(Message&& message) {
+void NodeLink::handle_message(NodeConnection& connection, Message&& message) {
+  if (&connection == &threaded_) {
+    is_threaded_usable_ = true;
+    threaded_silence_start_time_.reset();
+  }
   const Instant now = pool_.last_message_time_ = silence_start_time_ = pool_.get_time();
   is_reply_due_ = false;
   if (probe_step_ != 0) {
@@ -145,30 +237,31 @@ void NodeLink::handle_message(Message&& message) {
       }
     }
     if constexpr (std::same_as<Body, ControlFrame>) {
-      record_directory_digest(message);
+      record_directory_digest(connection, message);
     } else if constexpr (requires { body.token; }) {
       handle_probe_reply(body.token);
     } else if constexpr (requires { body.request_id; }) {
-      if (const auto entry = observers_.find(body.request_id >> Exchange::kTagBits);
-          entry != observers_.end()) {
-        entry->second->handle_reply(static_cast<uint16_t>(body.request_id), std::move(message));
+      if (const auto entry = exchanges_.find(body.request_id >> Exchange::kTagBits);
+          entry != exchanges_.end()) {
+        entry->second->observer_.handle_reply(static_cast<uint16_t>(body.request_id),
+                                              std::move(message));
       }
     }
   };
   std::visit(handle_body, message);
 }
 
-void NodeLink::record_directory_digest(const Message& message) {
+void NodeLink::record_directory_digest(NodeConnection& connection, const Message& message) const {
   const auto parsed = parse_control_frame<proto::DiscoveryMessage>(message);
   if (parsed && parsed->has_directory_digest()) {
     const auto& hashes = parsed->directory_digest().address_hashes();
-    directory_digest_ = std::make_shared<DirectoryDigest>(
+    connection.directory_digest = std::make_shared<DirectoryDigest>(
         DirectoryDigest{estimate_.node_id, {hashes.begin(), hashes.end()}});
   }
 }
 
-void NodeLink::reset_directory_digest() {
-  directory_digest_ = std::make_shared<DirectoryDigest>(
+void NodeLink::reset_directory_digest(NodeConnection& connection) const {
+  connection.directory_digest = std::make_shared<DirectoryDigest>(
       DirectoryDigest{.node_id = estimate_.node_id, .dialed_address_hash = address_hash_});
 }
 
@@ -200,17 +293,19 @@ void NodeLink::handle_probe_reply(uint64_t token) {
 }
 
 void NodeLink::handle_close() {
-  reset_directory_digest();
+  reset_directory_digest(direct_);
+  threaded_.dialer.reset_connection();
+  reset_threaded_state();
   pool_.estimator_.set_reachable(estimate_.node_id, false);
   is_reply_due_ = is_probe_pending_ = false;
   notify_exchanges(/*is_connection_lost=*/true);
 }
 
 // An observer may close and open any exchange.
-void NodeLink::notify_exchanges(bool is_connection_lost) {
-  for (const auto& [id, observer] : absl::btree_map(observers_)) {
-    if (observers_.contains(id)) {
-      observer->handle_suspicion(is_connection_lost);
+void NodeLink::notify_exchanges(bool is_connection_lost, const NodeConnection* connection) {
+  for (const auto& [id, exchange] : absl::btree_map(exchanges_)) {
+    if (exchanges_.contains(id) && (connection == nullptr || exchange->connection_ == connection)) {
+      exchange->observer_.handle_suspicion(is_connection_lost);
     }
   }
 }
@@ -221,7 +316,7 @@ void NodeLink::schedule_silence_check(Duration delay, uint32_t probe_step) {
 }
 
 void NodeLink::check_silence() {
-  if ((observers_.empty() && (is_suspect() || !is_reply_due_)) || reset_if_silent()) {
+  if ((exchanges_.empty() && (is_suspect() || !is_reply_due_)) || reset_if_silent()) {
     probe_step_ = 0;
     return;
   }
@@ -260,13 +355,12 @@ void NodeLink::check_silence() {
 bool NodeLink::reset_if_silent() {
   // The last probe must have had time to return, in case the client itself was paused.
   const bool is_probed = is_suspect() || probe_step_ > 2;
-  // Under overload a reset discards the queued requests, and adds a handshake.
   if (!is_reply_due_ || !is_probed ||
-      pool_.get_time() - silence_start_time_ < kConnectionTimeout + 8 * get_probe_timeout()) {
+      pool_.get_time() - silence_start_time_ < get_connection_timeout()) {
     return false;
   }
   count_rare_path<"client.connection_timeout">();
-  dialer_.reset_connection();
+  direct_.dialer.reset_connection();
   handle_close();
   return true;
 }
@@ -278,6 +372,11 @@ Duration NodeLink::get_probe_delay() const {
 
 Duration NodeLink::get_probe_timeout() const {
   return pool_.estimator_.get_timeout(estimate_, pool_.get_time(), pool_.probe_delay_ * 5 / 2);
+}
+
+// Under overload a reset discards the queued requests, and adds a handshake.
+Duration NodeLink::get_connection_timeout() const {
+  return kConnectionTimeout + 8 * get_probe_timeout();
 }
 
 }  // namespace steadydisk

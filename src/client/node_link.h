@@ -2,13 +2,24 @@
 
 #include <absl/container/btree_map.h>
 
+#include <optional>
+
 #include "base/check.h"
 #include "client/node_pool.h"
 #include "wire/dialer.h"
 
 namespace steadydisk {
 
-// NodePool's connection to one node, and that node's failure detector.
+struct NodeConnection {
+  Dialer dialer;
+  // It ends with its connection, because a node that is rolled back sends no further one.
+  std::shared_ptr<const DirectoryDigest> directory_digest;
+};
+
+// NodePool's connections to one node, and that node's failure detector.
+//
+// A busy client also opens one connection on a network thread. Every probe uses the direct
+// connection, so neither a stalled thread nor the loss of its connection makes the node suspect.
 //
 // While a reply is due, silence first causes a probe, then a probe of another node, and
 // then suspicion if any other node has been heard meanwhile. Each step is timed from the previous
@@ -16,7 +27,7 @@ namespace steadydisk {
 class NodeLink {
  public:
   NodeLink(NodePool& pool, NodeId node_id);
-  ~NodeLink() { STEADYDISK_CHECK(observers_.empty(), "exchange_count={}", observers_.size()); }
+  ~NodeLink() { STEADYDISK_CHECK(exchanges_.empty(), "exchange_count={}", exchanges_.size()); }
 
   bool is_suspect() const { return !estimate_.is_reachable; }
   // `address` differs from the previous one.
@@ -24,7 +35,7 @@ class NodeLink {
   void set_down(bool is_down);
   NodeHealth poll_health();
   void send_keepalive();
-  void send_echo(const Echo& echo) { dialer_.send(echo); }
+  void send_echo(const Echo& echo) { direct_.dialer.send(echo); }
 
  private:
   friend class Exchange;
@@ -33,27 +44,40 @@ class NodeLink {
   void send_probe(Instant now, Duration min_interval = 0ns, bool has_padding = false);
   bool needs_padding() const;
   void probe_reference_node();
-  bool send_request(const Message& message);
-  bool send_message(const Message& message);
-  void handle_message(Message&& message);
-  void record_directory_digest(const Message& message);
-  void reset_directory_digest();
+  NodeConnection make_connection(Network& network, NodeConnection& connection,
+                                 Callback<const Error&> on_close);
+  NodeConnection& select_connection();
+  bool send_request(NodeConnection& connection, const Message& message);
+  bool send_message(NodeConnection& connection, const Message& message);
+  void handle_message(NodeConnection& connection, Message&& message);
+  void record_directory_digest(NodeConnection& connection, const Message& message) const;
+  void reset_directory_digest(NodeConnection& connection) const;
+  void reset_threaded_state();
+  void handle_threaded_close();
+  void check_threaded_silence();
+  void schedule_threaded_check(Duration delay, bool is_pinged);
   void handle_probe_reply(uint64_t token);
   void handle_close();
-  void notify_exchanges(bool is_connection_lost);
+  // A null `connection` stands for both.
+  void notify_exchanges(bool is_connection_lost, const NodeConnection* connection = nullptr);
   void schedule_silence_check(Duration delay, uint32_t probe_step = 0);
   void check_silence();
   bool reset_if_silent();
   Duration get_probe_delay() const;
   Duration get_probe_timeout() const;
+  Duration get_connection_timeout() const;
 
   NodePool& pool_;
   const NodeEstimate& estimate_;
-  Dialer dialer_;
+  NodeConnection direct_;
+  NodeConnection threaded_;  // It never connects in a process without network threads.
+  bool is_threaded_usable_ = false;
+  bool is_threaded_pinged_ = false;
+  // Set while a reply on `threaded_` is due.
+  std::optional<Instant> threaded_silence_start_time_;
+  Timer threaded_timer_{pool_.runtime_.loop};
   uint32_t address_hash_ = 0;
-  // It ends with its connection, because a node that is rolled back sends no further one.
-  std::shared_ptr<const DirectoryDigest> directory_digest_;
-  absl::btree_map<uint64_t, Exchange::Observer*> observers_;  // By the id of an open exchange.
+  absl::btree_map<uint64_t, Exchange*> exchanges_;  // By the id of an open exchange.
 
   Timer silence_timer_{pool_.runtime_.loop};
   bool is_reply_due_ = false;  // Something was sent after the last message arrived.

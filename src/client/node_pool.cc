@@ -56,22 +56,23 @@ void Exchange::open(NodeId node_id) {
   close();
   id_ = pool_.next_exchange_id_++;
   link_ = &pool_.get_link(node_id);
-  link_->observers_.emplace(id_, &observer_);
+  connection_ = &link_->select_connection();
+  link_->exchanges_.emplace(id_, this);
 }
 
 void Exchange::close() {
   if (NodeLink* link = std::exchange(link_, nullptr)) {
-    link->observers_.erase(id_);
+    link->exchanges_.erase(id_);
   }
 }
 
 const std::shared_ptr<const DirectoryDigest>& Exchange::get_directory_digest() const {
-  return link_->directory_digest_;
+  return connection_->directory_digest;
 }
 
 bool Exchange::send(const Message& message) {
   STEADYDISK_CHECK(is_open(), "message_type={}", message.index());
-  return link_->send_request(message);
+  return link_->send_request(*connection_, message);
 }
 
 }  // namespace steadydisk

@@ -16,6 +16,7 @@
 namespace steadydisk {
 
 class NodeLink;
+struct NodeConnection;
 
 struct NodeHealth {
   bool is_suspect = false;
@@ -117,7 +118,7 @@ class Exchange {
   void close();
   bool is_open() const { return link_ != nullptr; }
 
-  // The last one on the node's present connection, or else one that has only the dialed address.
+  // The last one on the exchange's connection, or else one that has only the dialed address.
   // The exchange must be open.
   const std::shared_ptr<const DirectoryDigest>& get_directory_digest() const;
 
@@ -133,6 +134,7 @@ class Exchange {
   NodePool& pool_;
   Observer& observer_;
   NodeLink* link_ = nullptr;
+  NodeConnection* connection_ = nullptr;  // Carries all requests until close(), and so orders them.
   uint64_t id_ = 0;
 };
 

@@ -63,6 +63,28 @@ Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig&
       });
 }
 
+Result<> DaemonProcess::start_network_threads(size_t thread_count, const DaemonSecurity& security) {
+  if (thread_count == 0 || network_profile_ != NetworkProfile()) {
+    return {};
+  }
+  std::vector<NetworkThread> network_threads;
+  while (threads_.size() < thread_count) {
+    auto thread = SecureThread::start_thread(loop_->get_options(), security.credential);
+    if (!thread) {
+      return tl::unexpected(thread.error());
+    }
+    network_threads.push_back(threads_.emplace_back(std::move(*thread))->get_network_thread());
+  }
+  threaded_network_.emplace(*loop_, std::move(network_threads));
+  return {};
+}
+
+Runtime DaemonProcess::get_runtime() {
+  Runtime runtime = runtime_.get_runtime();
+  runtime.threaded_network = threaded_network_ ? &*threaded_network_ : nullptr;
+  return runtime;
+}
+
 void DaemonProcess::set_network_fault_active(bool is_active) {
   runtime_.set_network_profile(is_active ? network_fault_ : network_profile_);
 }

@@ -7,6 +7,7 @@
 #include "config/setting_table.h"
 #include "daemon/daemon_security.h"
 #include "posix/descriptor.h"
+#include "tls/secure_thread.h"
 
 namespace steadydisk {
 
@@ -31,7 +32,10 @@ class DaemonProcess {
                                                        const DaemonSecurity& security);
 
   UringEventLoop& get_loop() { return *loop_; }
-  Runtime get_runtime() { return runtime_.get_runtime(); }
+  // Later results of get_runtime() have a ThreadedNetwork, unless `thread_count` is zero or there
+  // is a network profile, which models one link.
+  Result<> start_network_threads(size_t thread_count, const DaemonSecurity& security);
+  Runtime get_runtime();
   // The network below TLS.
   Network& get_transport() { return runtime_.get_transport(); }
 
@@ -52,6 +56,8 @@ class DaemonProcess {
   NetworkProfile network_fault_;
   std::unique_ptr<UringEventLoop> loop_;
   SecureRuntime runtime_;
+  std::vector<std::unique_ptr<SecureThread>> threads_;
+  std::optional<ThreadedNetwork> threaded_network_;
   Result<> result_;
 };
 

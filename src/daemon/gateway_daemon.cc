@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <poll.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -101,6 +102,8 @@ Result<> describe_process(LedgerOptions& options) {
   });
 }
 
+constexpr uint64_t kMaxNetworkThreadCount = 16;
+
 // A loop notices that it was paused only by an overdue timer. Without this one, the requests that
 // arrive while an idle gateway is paused would not count as late.
 void restart_watchdog(Timer& timer) {
@@ -108,6 +111,13 @@ void restart_watchdog(Timer& timer) {
 }
 
 }  // namespace
+
+// The main thread saturates before a third network thread does. See journal/gateway-threads.md.
+uint64_t get_default_network_thread_count() {
+  cpu_set_t cpus{};
+  sched_getaffinity(0, sizeof(cpus), &cpus);
+  return std::min(CPU_COUNT(&cpus) / 4, 2);
+}
 
 void GatewayDaemon::add_settings(SettingTable& table) {
   table.add_setting("name", gateway.name, "Unique among the gateways; default: the hostname");
@@ -120,6 +130,9 @@ void GatewayDaemon::add_settings(SettingTable& table) {
   table.add_setting("nbd_listen", nbd_tcp_address, "HOST:PORT for NBD over TCP, with TLS");
   table.add_setting("vhost_user_directory", vhost_user_directory,
                     "Directory of the vhost-user sockets; default: beside the NBD socket");
+  table.add_setting("network_threads", network_thread_count,
+                    "Threads for the node connections of a busy gateway; default: one for each 4 "
+                    "CPUs, at most 2");
   daemon.add_settings(table);
 }
 
@@ -148,6 +161,14 @@ Result<> GatewayDaemon::run_daemon() {
   }
   gateway.boot_id = ledger_options.boot_id;
   gateway.socket_path = ledger_options.socket_path = std::filesystem::absolute(nbd_socket);
+  if (network_thread_count > kMaxNetworkThreadCount) {
+    return make_error(ErrorCode::kInvalidArgument, "network_threads={} is above {}",
+                      network_thread_count, kMaxNetworkThreadCount);
+  }
+  if (Result<> started = (*process)->start_network_threads(network_thread_count, *security);
+      !started) {
+    return started;
+  }
   const Runtime runtime = (*process)->get_runtime();
   AtomicStateFile state_file((*process)->get_loop(), data_directory / "gateway.state");
   AtomicStateFile client_file((*process)->get_loop(), get_client_file_path(gateway.socket_path),

@@ -5,12 +5,15 @@
 
 namespace steadydisk {
 
+uint64_t get_default_network_thread_count();
+
 struct GatewayDaemon {
   DaemonConfig daemon;
   std::filesystem::path data_directory;
   std::filesystem::path nbd_socket;
   std::string nbd_tcp_address;
   std::filesystem::path vhost_user_directory;
+  uint64_t network_thread_count = get_default_network_thread_count();
   GatewayOptions gateway{.name = get_hostname(), .location = describe_process_location()};
 
   void add_settings(SettingTable& table);

@@ -154,7 +154,16 @@ void GatewayHost::create_daemon() {
   auto ledger = std::make_unique<LedgerService>(
       get_runtime(),
       LedgerOptions{.start_time = kStartTime, .get_start_time = [](uint32_t id) { return id; }});
-  gateway_ = start_gateway(get_runtime(), state_file_,
+  Runtime runtime = get_runtime();
+  if (const size_t thread_count = get_environment().scenario.gateway_thread_count;
+      thread_count > 0) {
+    // Simulated work takes no time. These thresholds start or stop offloading in every window.
+    constexpr OffloadThresholds kAlternating{.start_utilization = 0, .stop_utilization = 2};
+    runtime.threaded_network =
+        &network_threads_.emplace(get_process(), runtime.network, thread_count, kAlternating)
+             .network;
+  }
+  gateway_ = start_gateway(runtime, state_file_,
                            GatewayOptions{.name = get_name(),
                                           .manager_addresses = get_environment().manager_addresses,
                                           .location = get_location(),
@@ -169,6 +178,7 @@ void GatewayHost::destroy_daemon(CrashKind) {
   }
   gateway_.reset();
   client_registry_.reset();
+  network_threads_.reset();
 }
 
 bool GatewayHost::repair_host(const Error&) {

@@ -15,6 +15,7 @@
 #include "simio/simulated_disk.h"
 #include "simio/simulated_etcd.h"
 #include "simio/simulated_state_file.h"
+#include "simio/simulated_thread.h"
 
 namespace steadydisk::sim {
 
@@ -127,6 +128,7 @@ class GatewayHost final : public Host {
 
   SimulatedStateFile state_file_{get_process()};
   std::unique_ptr<nbd::ClientRegistry> client_registry_;
+  std::optional<SimulatedNetworkThreads> network_threads_;
   std::unique_ptr<Gateway> gateway_;
   std::vector<Callback<>> crash_handlers_;
 };

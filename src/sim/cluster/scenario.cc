@@ -201,6 +201,7 @@ Scenario draw_scenario(Random& random, const FeatureSet& required_features) {
   if (!scenario.has_feature(Feature::kUpgrade) && random.draw_chance(0.5)) {
     scenario.layout = {kSmallStripeSize};
   }
+  scenario.gateway_thread_count = draw_one_of(random, {0, 0, 1, 3});
   return scenario;
 }
 
@@ -215,6 +216,7 @@ std::string format_scenario(const Scenario& scenario) {
       " clones={} reverts={} migrates={} resizes={} regroups={} stripe_size_bytes={}",
       scenario.clones_volumes, scenario.reverts_volumes, scenario.migrates_volumes,
       scenario.resizes_volumes, scenario.regroups_volumes, scenario.layout.stripe_size_bytes);
+  text += fmt::format(" gateway_threads={}", scenario.gateway_thread_count);
   for (const auto& [name, feature] : list_features_by_name()) {
     text += scenario.has_feature(feature) ? " " + name : "";
   }

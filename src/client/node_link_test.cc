@@ -1,0 +1,135 @@
+#include <gtest/gtest.h>
+
+#include "client/fake_nodes.h"
+#include "client/node_pool.h"
+#include "simio/simulated_thread.h"
+
+namespace steadydisk {
+namespace {
+
+class ThreadedLinkTest : public testing::Test, private Exchange::Observer {
+ protected:
+  explicit ThreadedLinkTest(OffloadThresholds thresholds = {0, 0})
+      : threads(process, process, 1, thresholds) {
+    for (NodeId id = 1; id <= 2; ++id) {
+      pool.set_node_address(id, FakeNodes::get_name(id) + ":1");
+      pool.poll_health(id);
+    }
+    process.post_completion(1s, [this] { send_request(); });
+    world.run_for(2s);
+  }
+
+  void send_request() {
+    exchange.open(1);
+    EXPECT_TRUE(exchange.send(
+        ReadRequest{.header = {1, 1, exchange.make_request_id(0)}, .blocks = {0, 1}}));
+  }
+  // Also expects a reply.
+  bool is_next_request_threaded() {
+    const size_t callback_count = thread.get_callback_count();
+    reply_count = 0;
+    send_request();
+    world.run_for(100ms);
+    EXPECT_EQ(reply_count, 1);
+    return thread.get_callback_count() > callback_count;
+  }
+
+  SimulatedWorld world;
+  FakeNodes nodes{world};
+  SimulatedProcess process{world, "client"};
+  SimulatedNetworkThreads threads;
+  SimulatedThread& thread = threads.threads.front();
+  NodePool pool{{process, process, process.get_runtime().random, process.get_runtime().versions,
+                 &threads.network},
+                1,
+                /*probe_delay=*/1ms};
+  Exchange exchange{pool, *this};
+  size_t reply_count = 0;
+  size_t suspicion_count = 0;
+
+ private:
+  void handle_reply(uint16_t /*tag*/, Message&& /*message*/) override {
+    ++reply_count;
+    exchange.close();
+  }
+  void handle_suspicion(bool /*is_connection_lost*/) override {
+    ++suspicion_count;
+    exchange.close();
+  }
+};
+
+class LightlyLoadedLinkTest : public ThreadedLinkTest {
+ protected:
+  LightlyLoadedLinkTest() : ThreadedLinkTest(OffloadThresholds{}) {}
+};
+
+TEST_F(LightlyLoadedLinkTest, UsesAThreadOnlyWhileTheLoopIsBusy) {
+  EXPECT_FALSE(is_next_request_threaded());
+  for (int index = 0; index < 2; ++index) {  // The first opens the connection.
+    process.set_paused(true);
+    process.defer([] {});
+    world.run_for(10s);
+    process.set_paused(false);
+    world.run_for(1ms);
+    EXPECT_TRUE(is_next_request_threaded());
+  }
+  process.defer([] {});
+  world.run_for(1ms);
+  EXPECT_FALSE(is_next_request_threaded());
+}
+
+TEST_F(ThreadedLinkTest, IdleThreadRunsNothing) {
+  EXPECT_TRUE(is_next_request_threaded());
+  const size_t callback_count = thread.get_callback_count();
+  world.run_for(60s);
+  EXPECT_EQ(thread.get_callback_count(), callback_count);
+}
+
+TEST_F(ThreadedLinkTest, RequestsLeaveAStalledThreadAndTheNodeIsNotSuspect) {
+  thread.stall_thread(1s);
+  send_request();
+  world.run_for(5ms);
+  EXPECT_EQ(reply_count, 1);
+  EXPECT_EQ(suspicion_count, 1);
+  EXPECT_FALSE(pool.poll_health(1).is_suspect);
+  EXPECT_FALSE(is_next_request_threaded());
+  world.run_for(1s);
+  EXPECT_TRUE(is_next_request_threaded());
+}
+
+TEST_F(ThreadedLinkTest, RequestThatWaitsForADeviceStaysOnItsThread) {
+  nodes.device_delays[1] = 50ms;
+  EXPECT_TRUE(is_next_request_threaded());
+  EXPECT_EQ(suspicion_count, 0);
+}
+
+TEST_F(ThreadedLinkTest, RequestLeavesAThreadThatStallsAfterAnotherReply) {
+  nodes.device_delays[1] = 50ms;
+  send_request();
+  world.run_for(20ms);
+  thread.stall_thread(1s);
+  world.run_for(7ms);
+  EXPECT_EQ(suspicion_count, 1);
+}
+
+TEST_F(ThreadedLinkTest, SilentConnectionIsReplaced) {
+  thread.stall_thread(10s);
+  send_request();
+  world.run_for(5s);
+  EXPECT_EQ(suspicion_count, 1);
+  EXPECT_FALSE(pool.poll_health(1).is_suspect);
+  world.run_for(6s);
+  is_next_request_threaded();  // Opens the connection.
+  EXPECT_TRUE(is_next_request_threaded());
+}
+
+TEST_F(ThreadedLinkTest, SilentNodeBecomesSuspect) {
+  nodes.get_process(1).set_paused(true);
+  send_request();
+  world.run_for(10ms);
+  EXPECT_EQ(suspicion_count, 1);
+  EXPECT_TRUE(pool.poll_health(1).is_suspect);
+}
+
+}  // namespace
+}  // namespace steadydisk

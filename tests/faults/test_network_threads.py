@@ -1,0 +1,59 @@
+"""Faults while a gateway's requests use its network threads."""
+
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Event
+from typing import Callable
+
+import pytest
+
+from support.cluster import MIB, Cluster, wait_until
+
+VOLUME_BYTES = 32 * MIB
+
+
+def get_network_thread_ticks(pid: int) -> int:
+    """Returns the CPU time of the network threads of the process `pid`, in clock ticks."""
+    rows = [path.read_text().split() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    return sum(int(row[13]) + int(row[14]) for row in rows if row[1] == "(network)")
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="no network thread by default")
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_reads_return_acknowledged_writes_through_a_node_failure(
+        make_cluster: Callable[[], Cluster], signal_number: int) -> None:
+    cluster, is_stopped = make_cluster(), Event()
+    cluster.start_cluster(tls=True)
+    cluster.create_attached_volume("disk", VOLUME_BYTES)
+    pid = cluster.get_processes()["gateway-0"]["pid"]
+
+    def write_and_verify() -> None:
+        while not is_stopped.is_set():
+            data = os.urandom(VOLUME_BYTES)
+            cluster.write_export("disk", data)
+            cluster.assert_contents("disk", data)
+
+    def wait_for_offloading() -> None:
+        expected_ticks = get_network_thread_ticks(pid) + 30
+
+        def deschedule_gateway() -> bool:
+            # A descheduled loop counts as busy, so this also works on a fast machine.
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.1)
+            os.kill(pid, signal.SIGCONT)
+            return load.done() or get_network_thread_ticks(pid) >= expected_ticks
+
+        wait_until(deschedule_gateway, "the network threads to carry requests")
+
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(write_and_verify)
+        try:
+            wait_for_offloading()
+            cluster.signal_process("node-0", signal_number)
+            wait_for_offloading()
+        finally:
+            is_stopped.set()
+        load.result()
