@@ -11,6 +11,8 @@
 namespace steadydisk::cost_bench {
 
 inline constexpr size_t kRequestBytes = 8192;
+// For the threads that await their turn. On the measured CPU they would suspend a node's polling.
+inline constexpr size_t kStandbyCpuIndex = 5;
 
 // A confirmer answers the second request of a read, which returns no data.
 enum class Role : uint8_t { kPrimary, kBackup, kReader, kConfirmer };

@@ -12,7 +12,7 @@ namespace steadydisk::cost_bench {
 namespace {
 
 // A machine's speed drifts within seconds, so the programs alternate quickly.
-constexpr Duration kSliceDuration = 250ms;
+constexpr Duration kSliceDuration = 150ms;
 // A node opens its bulk connections within this time of its first requests.
 constexpr Duration kSettlingDuration = 3s;
 
@@ -25,7 +25,7 @@ struct Arguments {
   CostOptions options;
   std::vector<std::string> commands;
   std::vector<std::string> roles = {"primary", "backup", "reader", "confirmer"};
-  uint32_t round_count = 9;
+  uint32_t round_count = 15;
 };
 
 void print_row(const std::string& role, const std::string& program,
@@ -59,7 +59,7 @@ void print_row(const std::string& role, const std::string& program,
 // The nodes need their manager and peers meanwhile.
 CostInterval measure_minimal_cluster(UringEventLoop& loop, const CostOptions& options,
                                      MinimalCluster& cluster, Role role) {
-  options.pin_thread(0, 4);
+  options.pin_thread(0, kStandbyCpuIndex);
   std::future<CostInterval> interval = std::async(std::launch::async, [&] {
     const CostInterval result = cluster.measure_role(role, kSliceDuration);
     loop.post([&] { loop.stop(); });
@@ -143,9 +143,9 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember(cost_bench::kRoles));
   app.add_option("--rounds", arguments.round_count, "Measurements of each program and role")
       ->check(CLI::Range(1, 1000));
-  app.add_option("--cpus", arguments.options.cpus, "Five idle CPUs; the first is the measured one")
+  app.add_option("--cpus", arguments.options.cpus, "Six idle CPUs; the first is the measured one")
       ->delimiter(',')
-      ->expected(5)
+      ->expected(cost_bench::kStandbyCpuIndex + 1)
       ->check(CLI::Range(0, CPU_SETSIZE - 1));
   CLI11_PARSE(app, argc, argv);
 

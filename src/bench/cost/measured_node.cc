@@ -78,7 +78,7 @@ Result<> MeasuredNode::start_process(std::vector<std::string> command) {
       })
       .and_then([&] { return tls::read_ticket_keys(directory_ / "node"); })
       .and_then([&](const TicketKeys& ticket_keys) {
-        options_.pin_thread(pid_, 0);
+        options_.pin_thread(pid_, kStandbyCpuIndex);
         hosts_.start_filling(address_, ticket_keys);
         return run_until([&] { return !hosts_.has_pending_requests(); });
       });
@@ -138,6 +138,7 @@ Result<CostInterval> MeasuredNode::measure_role(Role role, Duration duration) {
     return sample;
   };
   CostInterval kernel{.start = sample_kernel()};
+  options_.pin_thread(pid_, 0);
   hosts_.start_load(role);
   const auto sample_after = [&](Duration delay) {
     const Instant time = loop_.get_time() + delay;
@@ -145,9 +146,10 @@ Result<CostInterval> MeasuredNode::measure_role(Role role, Duration duration) {
       return sample_next_heartbeat();
     });
   };
-  const Result<CostSample> start = sample_after(duration / 4);
+  const Result<CostSample> start = sample_after(duration / 2);
   Result<CostSample> end = start.and_then([&](const auto&) { return sample_after(duration); });
   hosts_.stop_load();
+  options_.pin_thread(pid_, kStandbyCpuIndex);
   return end
       .and_then(
           [&](const auto&) { return run_until([&] { return !hosts_.has_pending_requests(); }); })
