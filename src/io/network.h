@@ -10,6 +10,7 @@
 #include "base/buffer.h"
 #include "base/callback.h"
 #include "base/client_address.h"
+#include "base/prefetch.h"
 #include "base/result.h"
 #include "io/peer_identity.h"
 
@@ -63,6 +64,10 @@ class Connection {
   // without TLS: such a connection is local to the machine, and has every permission.
   virtual const PeerIdentity* get_peer_identity() const { return nullptr; }
   virtual ClientAddress get_client_address() const { return {}; }
+
+  // The state that a message uses in all layers, to which each layer adds its own. The connection
+  // prefetches it when bytes arrive. Null if it does not, or has been closed.
+  virtual PrefetchList* get_prefetch_list() { return nullptr; }
 };
 
 // Accepts connections until it is destroyed.

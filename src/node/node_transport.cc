@@ -52,14 +52,16 @@ void NodeTransport::set_peer_address(NodeId node_id, const std::string& address)
   const Peer* previous = find_peer(node_id);
   const bool is_changed = previous != nullptr && previous->address != address;
   const bool is_confirmed = previous == nullptr || (!is_changed && previous->is_address_confirmed);
-  peers_[node_id] =
-      std::make_unique<Peer>(Peer{.address = address, .is_address_confirmed = is_confirmed});
+  auto peer = std::make_unique<Peer>();
+  peer->address = address;
+  peer->is_address_confirmed = is_confirmed;
+  peers_[node_id] = std::move(peer);
   ++directory_revision_;
   if (!is_changed) {
     return;
   }
   for (const ChannelId channel : std::set(peer_channels_)) {
-    if (channels_.at(channel).peer_node_id == node_id) {
+    if (channels_.at(channel)->peer_node_id == node_id) {
       close_channel(channel);
     }
   }
@@ -89,7 +91,7 @@ void NodeTransport::announce_space_level() {
                                                                   : store_.get_scarcest_resource()};
   if (std::exchange(announced_space_, notice) != notice) {
     for (const ChannelId channel : peer_channels_) {
-      channels_.at(channel).channel->send(notice);
+      channels_.at(channel)->channel->send(notice);
     }
   }
 }
@@ -110,8 +112,8 @@ Rejection NodeTransport::add_full_node(Rejection rejection) const {
 void NodeTransport::close_stalled_channel() {
   std::pair<size_t, ChannelId> longest_queue;
   for (auto& [channel, accepted] : channels_) {
-    const size_t queued_bytes = accepted.channel->get_queued_bytes();
-    const size_t previous_bytes = std::exchange(accepted.checked_queued_bytes, queued_bytes);
+    const size_t queued_bytes = accepted->channel->get_queued_bytes();
+    const size_t previous_bytes = std::exchange(accepted->checked_queued_bytes, queued_bytes);
     if (previous_bytes > 0 && queued_bytes >= previous_bytes) {
       longest_queue = std::max(longest_queue, {queued_bytes, channel});
     }
@@ -152,7 +154,7 @@ void NodeTransport::close_unused_link(NodeId node_id) {
 
 void NodeTransport::send_commit_notice(NodeId node_id, const AppendRequest& notice,
                                        Duration max_delay) {
-  if (const Link* link = prepare_link(node_id, &Peer::foreground)) {
+  if (Link* link = prepare_link(node_id, &Peer::foreground)) {
     // The notice frees space.
     link->notices->add_notice(notice,
                               link->peer_space.level == SpaceLevel::kAvailable ? max_delay : 0ns);
@@ -160,8 +162,22 @@ void NodeTransport::send_commit_notice(NodeId node_id, const AppendRequest& noti
 }
 
 void NodeTransport::open_link(NodeId node_id) {
-  if (const Link* link = prepare_link(node_id, &Peer::foreground)) {
+  if (Link* link = prepare_link(node_id, &Peer::foreground)) {
     link->dialer->open_connection();
+  }
+}
+
+void NodeTransport::list_peer_state(NodeId node_id, PrefetchList& list) const {
+  if (const Peer* peer = find_peer(node_id)) {
+    list.add_object(peer->request_count);
+    list.add_object(peer->foreground);
+  }
+}
+
+void NodeTransport::prefetch_link(NodeId node_id) const {
+  if (const Peer* peer = find_peer(node_id); peer != nullptr && peer->foreground.dialer) {
+    peer->foreground.notices->prefetch_notices();
+    peer->foreground.dialer->prefetch_connection();
   }
 }
 
@@ -174,30 +190,31 @@ void NodeTransport::send_reply(ChannelId channel, const Message& message) {
   if (accepted == channels_.end()) {
     return;
   }
-  if (accepted->second.channel->get_queued_bytes() > kMaxQueuedReplyBytes) {
+  if (accepted->second->channel->get_queued_bytes() > kMaxQueuedReplyBytes) {
     count_rare_path<"node.stalled_client_closed">();
     close_channel(channel);
     return;
   }
   if (const auto* rejection = std::get_if<Rejection>(&message);
       rejection != nullptr && rejection->reason == Rejection::Reason::kNoSpace) {
-    accepted->second.channel->send(add_full_node(*rejection));
-  } else if (!piggyback_reply(accepted->second.peer_node_id, message)) {
-    accepted->second.channel->send(message);
+    accepted->second->channel->send(add_full_node(*rejection));
+  } else if (!piggyback_reply(accepted->second->peer_node_id, message)) {
+    accepted->second->channel->send(message);
   }
 }
 
 // Under load, a send costs more than the messages in it; see journal/data-path.md. The reply can
 // overtake earlier ones, which is harmless because its stream_id and index identify it.
 bool NodeTransport::piggyback_reply(NodeId node_id, const Message& message) {
-  const Peer* peer = std::holds_alternative<AppendReply>(message) ? find_peer(node_id) : nullptr;
-  if (peer == nullptr || !peer->foreground.dialer) {
+  Peer* peer = std::holds_alternative<AppendReply>(message) ? find_peer(node_id) : nullptr;
+  // The age comes first, because an idle link's queue is not cached.
+  if (peer == nullptr ||
+      peer->foreground.last_reply_time < runtime_.loop.get_time() - kMaxPiggybackReplyAge) {
     return false;
   }
-  const Link& link = peer->foreground;
-  const size_t queued_bytes = link.dialer->get_queued_bytes();
-  if (queued_bytes == 0 || queued_bytes > kMaxPiggybackQueuedBytes ||
-      link.last_reply_time < runtime_.loop.get_time() - kMaxPiggybackReplyAge) {
+  Link& link = peer->foreground;
+  const size_t queued_bytes = link.dialer ? link.dialer->get_queued_bytes() : 0;
+  if (queued_bytes == 0 || queued_bytes > kMaxPiggybackQueuedBytes) {
     return false;
   }
   count_rare_path<"node.reply_piggybacked">();
@@ -298,39 +315,42 @@ void NodeTransport::create_dialer(Link& link, const std::string& address) {
     }
   };
   const auto handle_close = [&link](const Error&) { handle_connection_loss(link); };
-  link.dialer = std::make_unique<Dialer>(runtime_, Hello{identity_.cluster_id, identity_.node_id},
-                                         Channel::Handlers{handle_message, handle_close});
+  link.dialer.emplace(runtime_, Hello{identity_.cluster_id, identity_.node_id},
+                      Channel::Handlers{handle_message, handle_close});
   link.dialer->set_address(address);
   if (!advertised_address_.empty()) {
     proto::DiscoveryMessage introduction;
     introduction.set_sender_address(advertised_address_);
     link.dialer->set_introduction(make_control_frame(introduction));
   }
-  link.notices =
-      std::make_unique<CommitNoticeQueue>(runtime_.loop, [&link](const AppendRequest& notice) {
-        return link.dialer->get_queued_bytes() < kMaxQueuedPeerBytes && link.dialer->send(notice);
-      });
+  link.notices.emplace(runtime_.loop, [&link](const AppendRequest& notice) {
+    return link.dialer->get_queued_bytes() < kMaxQueuedPeerBytes && link.dialer->send(notice);
+  });
 }
 
 void NodeTransport::accept_connection(std::unique_ptr<Connection> connection) {
   const ChannelId channel = ++last_channel_id_;
-  AcceptedChannel& accepted = channels_[channel];
+  AcceptedChannel& accepted = *(channels_[channel] = std::make_unique<AcceptedChannel>());
+  accepted.id = channel;
   if (const PeerIdentity* peer = connection->get_peer_identity()) {
-    accepted.policy = std::make_unique<NodePolicy>(*peer, ticket_keys_);
+    accepted.policy.emplace(*peer, ticket_keys_);
   }
   accepted.channel = std::make_unique<Channel>(
       std::move(connection),
-      Channel::Handlers{[this, channel](Message&& message) {
-                          handle_accepted_message(channel, std::move(message));
+      Channel::Handlers{[this, &accepted](Message&& message) {
+                          handle_accepted_message(accepted, std::move(message));
                         },
                         [this, channel](const Error&) { close_channel(channel); }},
       runtime_.versions);
+  if (PrefetchList* list = accepted.channel->get_prefetch_list()) {
+    list->add_object(accepted);
+  }
   accepted.hello_timer = std::make_unique<Timer>(runtime_.loop);
   accepted.hello_timer->start(kHelloTimeout, [this, channel] { close_channel(channel); });
 }
 
-void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message) {
-  AcceptedChannel& accepted = channels_.at(channel);
+void NodeTransport::handle_accepted_message(AcceptedChannel& accepted, Message&& message) {
+  const ChannelId channel = accepted.id;
   if (accepted.policy) {
     if (const Result<> result = accepted.policy->authorize_message(identity_.cluster_id, message);
         !result) {

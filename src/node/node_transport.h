@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
+
 #include <memory>
 #include <optional>
 #include <set>
@@ -53,14 +54,16 @@ class NodeTransport final : public Transport {
   void send_reply(ChannelId channel, const Message& message) override;
   void send_commit_notice(NodeId node_id, const AppendRequest& notice, Duration max_delay) override;
   void open_link(NodeId node_id) override;
+  void list_peer_state(NodeId node_id, PrefetchList& list) const override;
+  void prefetch_link(NodeId node_id) const override;
   bool has_send_capacity(NodeId node_id) const override;
   SpaceLevel get_peer_space_level(NodeId node_id) const override;
 
  private:
   struct Link {
     // Both are created on first use.
-    std::unique_ptr<Dialer> dialer;
-    std::unique_ptr<CommitNoticeQueue> notices;
+    std::optional<Dialer> dialer;
+    std::optional<CommitNoticeQueue> notices;
     std::optional<Instant> unanswered_since;
     Instant last_reply_time = Instant::min();
     SpaceNotice peer_space;
@@ -74,9 +77,10 @@ class NodeTransport final : public Transport {
     std::unique_ptr<Timer> bulk_open_timer;
   };
   struct AcceptedChannel {
+    ChannelId id = 0;
     std::unique_ptr<Channel> channel;
     std::unique_ptr<Timer> hello_timer;  // Null once the Hello has arrived.
-    std::unique_ptr<NodePolicy> policy;  // Null without TLS.
+    std::optional<NodePolicy> policy;    // None without TLS.
     NodeId peer_node_id = 0;             // Zero for a client.
     size_t checked_queued_bytes = 0;     // At the last close_stalled_channel().
     uint64_t directory_revision = 0;     // Of the last digest that it has carried.
@@ -98,7 +102,7 @@ class NodeTransport final : public Transport {
   // Names the fullest of the voters' nodes in a kNoSpace.
   Rejection add_full_node(Rejection rejection) const;
   void accept_connection(std::unique_ptr<Connection> connection);
-  void handle_accepted_message(ChannelId channel, Message&& message);
+  void handle_accepted_message(AcceptedChannel& accepted, Message&& message);
   void send_directory_digest(AcceptedChannel& accepted) const;
   bool is_from_other_address(NodeId node_id, const Message& message) const;
   void refuse_message(ChannelId channel, const Message& message, const Error& error);
@@ -110,10 +114,10 @@ class NodeTransport final : public Transport {
   TicketKeys ticket_keys_;
   ThrottledWarning denial_warning_;
   Callback<ChannelId, Message&&> on_message_;
-  std::map<NodeId, std::unique_ptr<Peer>> peers_;
+  absl::btree_map<NodeId, std::unique_ptr<Peer>> peers_;
   uint64_t directory_revision_ = 0;  // Rises with each new or changed address in `peers_`.
   std::string advertised_address_;
-  std::map<ChannelId, AcceptedChannel> channels_;
+  absl::btree_map<ChannelId, std::unique_ptr<AcceptedChannel>> channels_;
   std::set<ChannelId> peer_channels_;
   ChannelId last_channel_id_ = 0;
   SpaceNotice announced_space_;

@@ -77,11 +77,31 @@ void Replica::start_restart_check(StoreMark mark) {
 }
 
 void Replica::prefetch_state() const {
-  prefetch_object(this);
-  prefetch_object(primary_.get());
-  prefetch_object(&context_.stored.get_applied_state());
-  prefetch_object(&context_.stored.get_metadata());
-  prefetch_object(&context_.stored.get_log_tail());
+  prefetch_object(own_state_);
+  prefetch_object(*this);
+  own_state_.prefetch_all();
+}
+
+void Replica::update_prefetch_lists() {
+  const Membership& membership = context_.log.get_head().membership;
+  own_state_ = peer_state_ = {};
+  context_.stored.list_state(own_state_);
+  own_state_.add_elements(membership.voters);
+  own_state_.add_elements(get_applied_state().head.membership.voters);
+  if (primary_) {
+    primary_->list_state(own_state_);
+    for (const Member& voter : context_.list_other_voters()) {
+      context_.node.transport.list_peer_state(voter.node_id, peer_state_);
+    }
+    context_.node.transport.list_peer_state(membership.spare.node_id, peer_state_);
+  }
+}
+
+void Replica::prefetch_backup_links() const {
+  peer_state_.prefetch_all();
+  for (const Member& voter : context_.log.get_head().membership.voters) {
+    context_.node.transport.prefetch_link(voter.node_id);
+  }
 }
 
 void Replica::compare_with_record(StoreMark recorded_mark) {
@@ -122,6 +142,9 @@ void Replica::set_origin(OriginLocation origin) {
 }
 
 void Replica::handle_message(ChannelId channel, CommitRequest&& request) {
+  if (primary_) {
+    prefetch_backup_links();
+  }
   const auto* mutation = std::get_if<Mutation>(&request.operation);
   const auto* fence = std::get_if<Fence>(&request.operation);
   if (const VolumeLayout layout = context_.get_metadata().label.layout;
@@ -219,6 +242,9 @@ bool Replica::follow_primary(ChannelId channel, const PeerHeader& header, Term t
 }
 
 void Replica::handle_message(ChannelId channel, AppendRequest&& request) {
+  if (const auto& tail = context_.stored.get_log_tail(); !tail.empty()) {
+    prefetch_object(tail.front());
+  }
   if (request.entry &&
       (request.entry->position.index != request.previous.index + 1 ||
        request.entry->position.term < request.previous.term ||
@@ -678,6 +704,7 @@ void Replica::update_status() {
   }
   if (status != status_) {
     status_ = std::move(status);
+    update_prefetch_lists();
     context_.node.on_status_change(context_.self.id);
   }
 }

@@ -130,6 +130,8 @@ class Replica {
   void update_reverter();
   void update_repair_retrier();
   void update_status();
+  void update_prefetch_lists();
+  void prefetch_backup_links() const;
   void check_invariants() const;
 
   MemberContext context_;
@@ -152,6 +154,8 @@ class Replica {
   Instant unreadable_offer_time_;
   Instant restart_probe_deadline_;  // Until then, another voter is in its restart check.
   ReplicaStatus status_;
+  PrefetchList own_state_;   // Beyond this object.
+  PrefetchList peer_state_;  // What a primary's write uses in the transport.
   Lifetime lifetime_;
 };
 

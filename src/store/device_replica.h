@@ -12,6 +12,10 @@ class DeviceReplica final : public StoredReplica {
 
   GroupId get_group_id() const override { return state_.get_group_id(); }
   MemberId get_member_id() const override { return state_.get_member_id(); }
+  void list_state(PrefetchList& list) const override {
+    list.add_object(*this);
+    list.add_object(state_);
+  }
   uint64_t get_used_bytes() const override { return state_.get_usage().slot_count * kBlockSize; }
   uint64_t get_retained_bytes() const override {
     return state_.get_usage().retained_slot_count * kBlockSize;

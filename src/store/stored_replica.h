@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/callback.h"
+#include "base/prefetch.h"
 #include "base/result.h"
 #include "group/block_changes.h"
 #include "group/block_version.h"
@@ -39,6 +40,8 @@ class StoredReplica {
 
   virtual GroupId get_group_id() const = 0;
   virtual MemberId get_member_id() const = 0;
+  // Adds the memory that most calls use.
+  virtual void list_state(PrefetchList& list) const = 0;
   virtual uint64_t get_used_bytes() const = 0;
   // The part of the used bytes that is not a newest version.
   virtual uint64_t get_retained_bytes() const = 0;

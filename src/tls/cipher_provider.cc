@@ -110,6 +110,7 @@ int start_record(void* context, const uint8_t* key, size_t key_size, const uint8
       return 0;
     }
     IMB_AES128_GCM_PRE(cipher.library, key, &cipher.key);
+    keyed_cipher_memory[IsEncrypting] = std::as_bytes(std::span(&cipher, 1));
   }
   if (key != nullptr || cipher.stage != Stage::kNeedsKey) {
     cipher.stage = Stage::kNeedsNonce;

@@ -2,6 +2,10 @@
 
 #include <openssl/types.h>
 
+#include <array>
+#include <cstddef>
+#include <span>
+
 // An OpenSSL provider that forwards AES-128-GCM to intel-ipsec-mb, which uses the VAES
 // instructions that OpenSSL 3.0 lacks. libssl still owns the handshake, the keys, the nonces and
 // the records. See journal/tls-cost.md.
@@ -16,5 +20,10 @@ inline constexpr const char* kCipherProviderQuery = "?provider=ipsec-mb";
 // because the provider lacks the TLS 1.2 controls that other libraries need. Thread-safe. The first
 // call reads the configuration file.
 OSSL_LIB_CTX* get_library_context();
+
+// The state of a decrypting and an encrypting cipher, for prefetching only.
+using CipherMemory = std::array<std::span<const std::byte>, 2>;
+// The provider sets an element whenever a cipher receives a key on this thread.
+inline thread_local CipherMemory keyed_cipher_memory;
 
 }  // namespace steadydisk::tls

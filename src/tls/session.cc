@@ -1,5 +1,7 @@
 #include "tls/session.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -9,6 +11,16 @@ namespace {
 
 // RFC 8446 limits one AES-GCM key to 2^24.5 records, and OpenSSL 3.0 does not count them.
 constexpr uint64_t kRecordsPerKey = uint64_t{1} << 23;
+
+// The offsets in an SSL object of OpenSSL 3.0 that a record uses, a fifth of all. They only direct
+// prefetches, so another layout costs time and nothing else.
+constexpr std::array<std::pair<size_t, size_t>, 7> kRecordFieldRanges = {{{0, 0x130},
+                                                                          {0x4c0, 0x4c8},
+                                                                          {0x848, 0x920},
+                                                                          {0x9e8, 0xa30},
+                                                                          {0xba0, 0xcf0},
+                                                                          {0x12b0, 0x1310},
+                                                                          {0x1cb0, 0x1d80}}};
 
 std::string format_subject(const X509& certificate) {
   std::array<char, 160> subject{};
@@ -141,13 +153,29 @@ Result<> Session::check_status(int status) {
 Result<bool> Session::advance_handshake(std::span<const std::byte>& input) {
   ERR_clear_error();
   input_ = &input;
+  keyed_cipher_memory = cipher_memory_;
   const int status = SSL_do_handshake(ssl_.get());
+  cipher_memory_ = keyed_cipher_memory;
   input_ = nullptr;
   if (status != 1) {
     return check_status(status).map([] { return false; });
   }
   STEADYDISK_CHECK(!peer_.name.empty(), "the handshake ended without a verified peer");
   return true;
+}
+
+void Session::list_state(PrefetchList& list) const {
+  list.add_object(*this);
+  // libssl's types are opaque.
+  const auto add_allocation = [&](void* data) { list.add_bytes(data, malloc_usable_size(data)); };
+  add_allocation(SSL_get_rbio(ssl_.get()));
+  add_allocation(SSL_get_session(ssl_.get()));
+  for (const std::span<const std::byte> cipher : cipher_memory_) {
+    list.add_bytes(cipher.data(), cipher.size());
+  }
+  for (const auto& [begin, end] : kRecordFieldRanges) {
+    list.add_bytes(reinterpret_cast<const std::byte*>(ssl_.get()) + begin, end - begin);
+  }
 }
 
 Result<size_t> Session::decrypt_record(std::span<const std::byte>& input,

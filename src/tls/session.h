@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "base/callback.h"
+#include "base/prefetch.h"
+#include "tls/cipher_provider.h"
 #include "tls/credential.h"
 
 namespace steadydisk::tls {
@@ -29,6 +31,8 @@ class Session {
   Result<bool> advance_handshake(std::span<const std::byte>& input);
   // Valid after the handshake.
   const PeerIdentity& get_peer() const { return peer_; }
+  // Adds the memory that each record uses. Call after the handshake.
+  void list_state(PrefetchList& list) const;
 
   // Consumes a prefix of `input`, and returns the size of the next record's plaintext. Zero means
   // that `input` is exhausted.
@@ -53,6 +57,7 @@ class Session {
   PeerIdentity peer_;
   std::optional<Error> refusal_;
   uint64_t sent_record_count_ = 0;
+  CipherMemory cipher_memory_;
 };
 
 }  // namespace steadydisk::tls

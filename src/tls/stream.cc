@@ -101,6 +101,10 @@ void Stream::open_stream() {
   session_->set_output([this](std::span<const std::byte> bytes) {
     is_last_record_ ? transport_->send_at_once(bytes) : transport_->send(bytes);
   });
+  if (PrefetchList* list = get_prefetch_list()) {
+    list->add_object(*this);
+    session_->list_state(*list);
+  }
   transport_->set_receiving_paused(is_paused_);
   close_if_revoked();  // The credential may have been reloaded during the handshake.
   if (state_ == State::kOpen && is_server_) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <memory>
 #include <optional>
 #include <set>
@@ -51,6 +51,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
     return transport_ ? transport_->get_client_address() : ClientAddress();
   }
   const PeerIdentity& get_peer() const { return session_->get_peer(); }
+  PrefetchList* get_prefetch_list() {
+    return transport_ ? transport_->get_prefetch_list() : nullptr;
+  }
 
   // Sends close_notify, unless bytes are queued: the close then truncates the stream.
   void send_close_notify();
@@ -98,7 +101,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
   bool is_paused_ = false;
   std::optional<Error> transport_error_;  // It came during a step, whose error says more.
 
-  std::deque<Plaintext> plaintexts_;
+  // Nearly always short. Its nodes are recently freed, and so cached, unlike a deque's block.
+  std::list<Plaintext> plaintexts_;
   size_t plaintext_bytes_ = 0;
   bool is_flush_scheduled_ = false;
   bool is_last_record_ = false;  // True while the last queued plaintext is being encrypted.

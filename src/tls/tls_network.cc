@@ -21,7 +21,11 @@ bool is_unix_address(const std::string& address) { return address.starts_with("u
 
 class TlsConnection final : public Connection {
  public:
-  explicit TlsConnection(std::shared_ptr<tls::Stream> stream) : stream_(std::move(stream)) {}
+  explicit TlsConnection(std::shared_ptr<tls::Stream> stream) : stream_(std::move(stream)) {
+    if (PrefetchList* list = stream_->get_prefetch_list()) {
+      list->add_object(*this);
+    }
+  }
   ~TlsConnection() override {
     stream_->send_close_notify();
     stream_->close_silently();
@@ -38,6 +42,7 @@ class TlsConnection final : public Connection {
   bool is_closed_by_peer() const override { return stream_->is_closed_by_peer(); }
   ClientAddress get_client_address() const override { return stream_->get_client_address(); }
   const PeerIdentity* get_peer_identity() const override { return &stream_->get_peer(); }
+  PrefetchList* get_prefetch_list() override { return stream_->get_prefetch_list(); }
 
  private:
   std::shared_ptr<tls::Stream> stream_;

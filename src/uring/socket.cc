@@ -226,9 +226,10 @@ void Socket::submit_receive() {
     return;
   }
   const Buffer destination = is_receiving_payloads_ ? receive_destination_ : Buffer();
-  io_uring_sqe* entry = loop_.get_ring().add_operation(
-      [self = shared_from_this(), destination](const io_uring_cqe& completion) {
-        self->handle_receive(completion, destination);
+  submitted_destination_ = destination;
+  io_uring_sqe* entry =
+      loop_.get_ring().add_operation([self = shared_from_this()](const io_uring_cqe& completion) {
+        self->handle_receive(completion);
       });
   receive_operation_ = entry->user_data;
   is_receiving_on_worker_ = should_copy_on_worker(destination.size());
@@ -246,7 +247,10 @@ void Socket::submit_receive() {
   entry->buf_group = Ring::kReceiveBufferGroup;
 }
 
-void Socket::handle_receive(const io_uring_cqe& completion, const Buffer& destination) {
+void Socket::handle_receive(const io_uring_cqe& completion) {
+  prefetch_object(*this);
+  prefetch_list_.prefetch_all();
+  const Buffer destination = std::exchange(submitted_destination_, {});
   if ((completion.flags & IORING_CQE_F_MORE) == 0) {
     receive_operation_.reset();
   }

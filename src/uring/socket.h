@@ -22,7 +22,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
  public:
   // `description` names the peer in errors.
   Socket(UringEventLoop& loop, std::string description)
-      : loop_(loop), description_(std::move(description)) {}
+      : loop_(loop), description_(std::move(description)) {
+    prefetch_list_.add_object(*this);
+  }
 
   // Call exactly one of these two.
   void adopt_descriptor(FileDescriptor descriptor, const SocketAddress& address);
@@ -38,6 +40,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::optional<std::vector<std::byte>> peek_input() const;
   bool is_closed_by_peer() const;
   ClientAddress get_client_address() const;
+  PrefetchList& get_prefetch_list() { return prefetch_list_; }
   // No handler is called afterwards.
   void close_silently();
 
@@ -56,12 +59,13 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void submit_send();
   void handle_send(int result);
   void submit_receive();
-  void handle_receive(const io_uring_cqe& completion, const Buffer& destination);
+  void handle_receive(const io_uring_cqe& completion);
   void cancel_receive();
   void deliver_backlog();
   void close_with_error(const Error& error);
   Error make_socket_error(int error_number) const;
 
+  PrefetchList prefetch_list_;
   UringEventLoop& loop_;
   std::string description_;
   State state_ = State::kConnecting;
@@ -79,7 +83,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool is_receiving_on_worker_ = false;  // False once this socket has cancelled the receive.
   bool is_waiting_for_buffer_ = false;
   bool is_paused_ = false;
-  Buffer receive_destination_;  // Valid until the next on_data.
+  Buffer receive_destination_;    // Valid until the next on_data.
+  Buffer submitted_destination_;  // Of `receive_operation_`, unless the ring selects its buffer.
   // Set by a large destination. A multishot receive would also take the payloads after it.
   bool is_receiving_payloads_ = false;
   // What the kernel had received before a pause took effect.

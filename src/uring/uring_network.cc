@@ -25,7 +25,9 @@ constexpr std::string_view kDescriptorPrefix = "descriptor:";
 
 class UringConnection final : public Connection {
  public:
-  explicit UringConnection(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
+  explicit UringConnection(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {
+    socket_->get_prefetch_list().add_object(*this);
+  }
   ~UringConnection() override { socket_->close_silently(); }
 
   void start(Handlers handlers) override { socket_->start(std::move(handlers)); }
@@ -42,6 +44,7 @@ class UringConnection final : public Connection {
   }
   bool is_closed_by_peer() const override { return socket_->is_closed_by_peer(); }
   ClientAddress get_client_address() const override { return socket_->get_client_address(); }
+  PrefetchList* get_prefetch_list() override { return &socket_->get_prefetch_list(); }
 
  private:
   std::shared_ptr<Socket> socket_;

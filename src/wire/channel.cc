@@ -20,6 +20,10 @@ Channel::Channel(std::unique_ptr<Connection> connection, Handlers handlers,
       versions_(versions),
       connection_(std::move(connection)) {
   state_->handlers = std::move(handlers);
+  if (PrefetchList* list = get_prefetch_list()) {
+    list->add_object(*this);
+    list->add_object(*state_);
+  }
   connection_->start({
       .on_data = [this](std::span<const std::byte> bytes) { receive_bytes(bytes); },
       .on_close = [this](const Error& error) { close_with_error(version_error_.value_or(error)); },
@@ -40,10 +44,11 @@ void Channel::send(const Message& message) {
       (version < kNewestVersion && get_required_version<AddedFields::kOmit>(message) > version)) {
     return;
   }
+  thread_local std::vector<std::byte> encoded_prefix;  // Shared, so that it stays cached.
   Buffer payload =
-      encode_frame(message, encoded_prefix_, version,
+      encode_frame(message, encoded_prefix, version,
                    {versions_.get_supported_version(), versions_.get_cluster_version()});
-  connection_->send(encoded_prefix_);
+  connection_->send(encoded_prefix);
   if (!payload.empty()) {
     connection_->send(std::move(payload));
   }

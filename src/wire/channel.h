@@ -34,6 +34,10 @@ class Channel {
   // queue with get_queued_bytes().
   void send(const Message& message);
   size_t get_queued_bytes() const;
+  // As in class Connection.
+  PrefetchList* get_prefetch_list() {
+    return connection_ ? connection_->get_prefetch_list() : nullptr;
+  }
 
   // The version of the next data frame. It never falls.
   FormatVersion get_version() const {
@@ -59,8 +63,7 @@ class Channel {
   const VersionState& versions_;
   SenderVersions peer_versions_;
   FrameParser parser_;
-  std::optional<Error> version_error_;  // The channel closes once the peer has been told.
-  std::vector<std::byte> encoded_prefix_;
+  std::optional<Error> version_error_;      // The channel closes once the peer has been told.
   std::unique_ptr<Connection> connection_;  // Null after a close.
 };
 

@@ -53,6 +53,12 @@ void Dialer::present_tickets(const Message& message) {
 
 size_t Dialer::get_queued_bytes() const { return channel_ ? channel_->get_queued_bytes() : 0; }
 
+void Dialer::prefetch_connection() const {
+  if (prefetch_list_) {
+    prefetch_list_->prefetch_all();
+  }
+}
+
 void Dialer::reset_connection() {
   channel_.reset();
   failure_count_ = 0;
@@ -62,6 +68,7 @@ void Dialer::reset_connection() {
 void Dialer::open_channel() {
   connect_time_ = runtime_.loop.get_time();
   presented_revisions_.clear();
+  prefetch_list_.reset();
   channel_ = std::make_unique<Channel>(
       runtime_.network.connect(address_),
       Channel::Handlers{
@@ -77,6 +84,10 @@ void Dialer::open_channel() {
 // A node answers only after it has checked the cluster_id in `hello_`.
 void Dialer::handle_message(Message&& message) {
   failure_count_ = 0;
+  if (PrefetchList* list = prefetch_list_ ? nullptr : channel_->get_prefetch_list()) {
+    prefetch_list_ = *list;
+    list->add_object(*this);
+  }
   runtime_.versions.raise_cluster_version(channel_->get_peer_cluster_version());
   handlers_.on_message(std::move(message));
 }

@@ -30,6 +30,8 @@ class Dialer {
   // Returns false, and drops the message, if open_connection() fails.
   bool send(const Message& message);
   size_t get_queued_bytes() const;
+  // Starts loading the state that send() uses into the cache.
+  void prefetch_connection() const;
   // The version of the next frame. A new connection starts at the cluster version again.
   FormatVersion get_version() const {
     return channel_ ? channel_->get_version() : runtime_.versions.get_cluster_version();
@@ -56,6 +58,8 @@ class Dialer {
   Instant connect_time_;
   Instant next_connect_time_ = Instant::min();
   std::unique_ptr<Channel> channel_;
+  // A copy of the connection's, from its first reply on.
+  std::optional<PrefetchList> prefetch_list_;
 };
 
 }  // namespace steadydisk

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "group/layout.h"
 #include "group/replica_cost.h"
 #include "manager/state/assignment_size.h"
@@ -17,15 +18,6 @@ namespace steadydisk {
 namespace {
 
 constexpr size_t kPrefetchCount = 32;
-
-template <typename Object>
-void prefetch_object(const Object& object) {
-  constexpr size_t kCacheLineBytes = 64;
-  const auto* bytes = reinterpret_cast<const char*>(&object);
-  for (size_t offset = 0; offset < sizeof(Object); offset += kCacheLineBytes) {
-    __builtin_prefetch(bytes + offset);
-  }
-}
 
 void append_planned_groups(VolumeState& volume) {
   for (uint32_t index = volume.groups.size();
@@ -494,7 +486,9 @@ void ClusterState::prefetch_groups(std::span<const GroupId> ids) const {
     prefetch_object(group->record.spare());
   }
   for (const GroupEntry* group : groups) {
-    std::ranges::for_each(group->record.voters(), prefetch_object<proto::MemberRecord>);
+    for (const proto::MemberRecord& voter : group->record.voters()) {
+      prefetch_object(voter);
+    }
   }
 }
 

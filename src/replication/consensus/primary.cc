@@ -567,6 +567,12 @@ std::vector<MemberId> Primary::list_lagging_members() const {
   return member_ids;
 }
 
+void Primary::list_state(PrefetchList& list) const {
+  list.add_object(*this);
+  list.add_elements(streams_);
+  space_credit_.list_state(list);
+}
+
 void Primary::reject_waiting_requests() {
   const auto reject_waiter = [&](const Waiter& waiter) {
     context_.reject_request(waiter.channel, waiter.request_id, Reason::kNotPrimary);

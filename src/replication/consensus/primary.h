@@ -28,6 +28,8 @@ class Primary {
   // True once a configuration without this member has committed.
   bool is_removed() const;
   std::vector<MemberId> list_lagging_members() const;
+  // Adds the memory that every event uses.
+  void list_state(PrefetchList& list) const;
   // Refuses the requests that are still waiting. Call before destruction.
   void reject_waiting_requests();
 

@@ -24,6 +24,7 @@ class SpaceCredit {
   void release_bytes(size_t size);
   // Call when `backup` has stored the whole log, so that no entry waits for it.
   void release_backup(const Member& backup);
+  void list_state(PrefetchList& list) const { list.add_elements(charges_); }
 
  private:
   struct Charge {

@@ -1,5 +1,6 @@
 #include "replication/member/commit_notice_queue.h"
 
+#include "base/prefetch.h"
 #include "base/rare_path.h"
 
 namespace steadydisk {
@@ -64,6 +65,16 @@ void CommitNoticeQueue::handle_connection_loss() {
   }
   unsent_notices_.splice(unsent_notices_.begin(), sent_notices_);
   schedule_flush(kRetryDelay);
+}
+
+void CommitNoticeQueue::prefetch_notices() const {
+  notices_by_receiver_.prefetch(0);
+  for (const NoticeList* notices : {&unsent_notices_, &sent_notices_}) {
+    if (!notices->empty()) {
+      prefetch_object(notices->front());
+      prefetch_object(notices->back());
+    }
+  }
 }
 
 bool CommitNoticeQueue::send_notices(Instant time) {

@@ -26,6 +26,8 @@ class CommitNoticeQueue {
   // Call when another message is about to leave on the same connection.
   void piggyback_notices();
   void handle_connection_loss();
+  // Starts loading what the next request uses into the cache, if there are few notices.
+  void prefetch_notices() const;
 
  private:
   struct Notice {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -36,6 +38,10 @@ class Transport {
                                   Duration max_delay) = 0;
   // Connects to the peer unless it is connected, so that a later message needs no handshake.
   virtual void open_link(NodeId /*node_id*/) {}
+  // Adds the memory that the other methods read first for `node_id`.
+  virtual void list_peer_state(NodeId /*node_id*/, PrefetchList& /*list*/) const {}
+  // Starts loading the state that send_to_peer() uses into the cache.
+  virtual void prefetch_link(NodeId /*node_id*/) const {}
 
   // False while too many bytes are queued for `node_id`.
   virtual bool has_send_capacity(NodeId node_id) const = 0;
@@ -82,7 +88,7 @@ struct NodeContext {
   size_t queued_fetch_count = 0;
   size_t spare_log_bytes = 0;
   HedgePolicy hedge_policy;
-  std::map<NodeId, size_t> uncommitted_bytes_by_peer;  // Maintained by SpaceCredit.
+  absl::btree_map<NodeId, size_t> uncommitted_bytes_by_peer;  // Maintained by SpaceCredit.
   Instant space_wait_deadline;  // Until then, a write that finds a store full waits for space.
   FillQueue fill_queue;
   std::map<NodeId, FetchWindow> fetch_windows;  // By source.

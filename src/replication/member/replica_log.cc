@@ -324,10 +324,13 @@ void ReplicaLog::apply_next_entry() {
       unrepaired_.add_versions(list_corrupt_versions(entry));
     }
   }
-  cache_.push_back(stored_.apply_next_entry());
-  node_.log_cache_used_bytes += estimate_entry_bytes(cache_.back());
-  if (has_live_snapshot(cache_.back().operation)) {
+  LogEntry applied = stored_.apply_next_entry();
+  if (has_live_snapshot(applied.operation)) {
     sync_applied_update();
+  }
+  if (!cache_.empty() || applied.position.index > release_index_) {
+    node_.log_cache_used_bytes += estimate_entry_bytes(applied);
+    cache_.push_back(std::move(applied));
   }
 }
 

@@ -4,22 +4,31 @@
 
 namespace steadydisk {
 
+ReplicaState* StoreState::find_replica(MemberId member_id) {
+  if (const auto indexed = index_.find(member_id); indexed != index_.end()) {
+    return indexed->second;
+  }
+  const auto entry = replicas_.find(member_id);
+  return entry != replicas_.end() ? index_[member_id] = &entry->second : nullptr;
+}
+
 template <typename ReplicaChange>
 bool StoreState::apply_replica_change(ReplicaChange& change, ReplicaState::Effects effects) {
-  auto entry = replicas_.find(change.member_id);
-  if (entry == replicas_.end()) {
+  ReplicaState* found = find_replica(change.member_id);
+  if (found == nullptr) {
     if (!std::is_same_v<ReplicaChange, change::DefineReplica>) {
       return true;
     }
-    entry = replicas_.try_emplace(change.member_id, change.member_id).first;
-    usage_.replace_part({}, entry->second.get_usage());
+    found = &replicas_.try_emplace(change.member_id, change.member_id).first->second;
+    usage_.replace_part({}, found->get_usage());
   }
-  ReplicaState& replica = entry->second;
+  ReplicaState& replica = *found;
   usage_.replace_part(replica.get_usage(), {});
   if constexpr (std::is_same_v<ReplicaChange, change::DeleteReplica>) {
     deleted_versions.push_back({replica.take_versions(effects)});
     deleted_memory_bytes += deleted_versions.back().versions.get_usage().memory_bytes;
-    replicas_.erase(entry);
+    index_.erase(change.member_id);
+    replicas_.erase(change.member_id);
     return true;
   } else {
     const bool is_valid = replica.apply_change(change, effects);

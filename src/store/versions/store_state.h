@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
 #include <map>
 #include <set>
@@ -70,6 +72,7 @@ class StoreState {
   uint64_t deleted_memory_bytes = 0;  // Of `deleted_versions`.
 
  private:
+  ReplicaState* find_replica(MemberId member_id);
   template <typename ReplicaChange>
   bool apply_replica_change(ReplicaChange& change, ReplicaState::Effects effects);
   // Returns false if the replica has no versions from `cursor` on.
@@ -78,6 +81,8 @@ class StoreState {
   FormatVersion format_version_ = kOldestVersion;
   std::string node_metadata_;
   std::map<MemberId, ReplicaState> replicas_;
+  // Of the replicas that have had a change. A lookup in `replicas_` has a cache miss at each level.
+  absl::btree_map<MemberId, ReplicaState*> index_;
   VersionUsage usage_;
 };
 

@@ -1,0 +1,1 @@
+# The cost of a request that shares no packet
