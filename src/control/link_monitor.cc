@@ -27,11 +27,19 @@ void LinkMonitor::set_monitored(NodeId node_id, bool is_monitored) {
 void LinkMonitor::run_tick() {
   timer_.start(kTickInterval, [this] { run_tick(); });
   ++tick_;
-  for (size_t count = std::min(kNodesPerTick, next_ping_ticks_.size()); count > 0; --count) {
+  const Instant oldest_answer_time = loop_.get_time() - kPingInterval;
+  size_t ping_count = 0;
+  for (size_t count = next_ping_ticks_.size(); count > 0 && ping_count < kNodesPerTick; --count) {
     const auto next = next_ping_ticks_.lower_bound(next_node_id_);
     auto& [node_id, ping_tick] = next != next_ping_ticks_.end() ? *next : *next_ping_ticks_.begin();
     next_node_id_ = node_id + 1;
+    // Only a ping's reply ends a silence.
+    if (ping_tick <= tick_ && get_last_answer_time && !silence_start_ticks_.contains(node_id)) {
+      const Instant answer_time = std::max(get_last_answer_time(node_id), oldest_answer_time);
+      ping_tick = tick_ + (answer_time - oldest_answer_time) / kTickInterval;
+    }
     if (ping_tick <= tick_) {
+      ++ping_count;
       ping_tick = tick_ + kPingInterval / kTickInterval;
       std::optional<Tick>& start_tick = silence_start_ticks_[node_id];
       start_tick = start_tick.value_or(tick_);

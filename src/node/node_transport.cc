@@ -144,6 +144,11 @@ uint64_t NodeTransport::get_request_count(NodeId node_id) const {
   return peer != nullptr ? peer->request_count : 0;
 }
 
+Instant NodeTransport::get_last_acknowledgement_time(NodeId node_id) const {
+  const Peer* peer = find_peer(node_id);
+  return peer != nullptr ? peer->foreground.last_acknowledgement_time : Instant::min();
+}
+
 void NodeTransport::close_unused_link(NodeId node_id) {
   if (Peer* peer = find_peer(node_id);
       peer != nullptr && peer->request_count == 0 && peer->foreground.dialer) {
@@ -274,6 +279,7 @@ NodeTransport::Link* NodeTransport::prepare_link(NodeId node_id, Link Peer::*lin
 
 void NodeTransport::handle_connection_loss(Link& link) {
   link.unanswered_since.reset();
+  link.last_acknowledgement_time = Instant::min();
   link.peer_space = {};
   link.notices->handle_connection_loss();
 }
@@ -308,6 +314,9 @@ void NodeTransport::schedule_bulk_link(NodeId node_id, Peer& peer) {
 void NodeTransport::create_dialer(Link& link, const std::string& address) {
   const auto handle_message = [this, &link](Message&& message) {
     record_reply(link);
+    if (std::holds_alternative<AppendReply>(message)) {
+      link.last_acknowledgement_time = link.last_reply_time;
+    }
     if (const auto* notice = std::get_if<SpaceNotice>(&message)) {
       link.peer_space = *notice;
     } else {

@@ -46,6 +46,8 @@ class NodeTransport final : public Transport {
   void send_ping(NodeId node_id);
   // Since the peer's address was last set.
   uint64_t get_request_count(NodeId node_id) const;
+  // Of the last AppendReply on the present connection that send_ping() uses, or Instant::min().
+  Instant get_last_acknowledgement_time(NodeId node_id) const;
   // Closes the connection to `node_id` if it has carried only pings.
   void close_unused_link(NodeId node_id);
 
@@ -66,6 +68,7 @@ class NodeTransport final : public Transport {
     std::optional<CommitNoticeQueue> notices;
     std::optional<Instant> unanswered_since;
     Instant last_reply_time = Instant::min();
+    Instant last_acknowledgement_time = Instant::min();
     SpaceNotice peer_space;
   };
   struct Peer {

@@ -15,7 +15,11 @@ constexpr Duration kNewLinkInterval = 1s;
 PeerMonitor::PeerMonitor(Runtime runtime, NodeTransport& transport)
     : runtime_(runtime),
       transport_(transport),
-      links_(runtime.loop, [&transport](NodeId node_id) { transport.send_ping(node_id); }) {}
+      links_(runtime.loop, [&transport](NodeId node_id) { transport.send_ping(node_id); }) {
+  links_.get_last_answer_time = [&transport](NodeId node_id) {
+    return transport.get_last_acknowledgement_time(node_id);
+  };
+}
 
 void PeerMonitor::set_peer_present(NodeId node_id, bool is_present) {
   if (is_present) {

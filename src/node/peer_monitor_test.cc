@@ -36,7 +36,7 @@ class PeerMonitorTest : public StoreFixture {
     return pinged_ids_;
   }
 
-  void answer_ping(ChannelId channel, const Message& message) {
+  void answer_request(ChannelId channel, const Message& message) {
     if (const auto* ping = std::get_if<Ping>(&message)) {
       const auto node_id = static_cast<NodeId>(ping->token);
       pinged_ids_.insert(node_id);
@@ -44,21 +44,26 @@ class PeerMonitorTest : public StoreFixture {
       if (node_id != blocked_id_) {
         server_.send_reply(channel, Pong{.token = ping->token});
       }
+    } else if (acknowledges_entries_) {
+      server_.send_reply(channel, AppendReply{});
     }
   }
 
   void record_pong(ChannelId /*channel*/, const Message& message) {
-    monitor_.record_reply(static_cast<NodeId>(std::get<Pong>(message).token));
+    if (const auto* pong = std::get_if<Pong>(&message)) {
+      monitor_.record_reply(static_cast<NodeId>(pong->token));
+    }
   }
 
   std::set<NodeId> pinged_ids_;
   std::map<NodeId, ChannelId> channels_;
   NodeId blocked_id_ = 0;
+  bool acknowledges_entries_ = false;
   NodeIdentity identity_{.cluster_id = 1, .node_id = kOwnId};
   SimulatedProcess client_process_{world, "node"};
   SimulatedProcess server_process_{world, "peers"};
   NodeTransport server_{server_process_.get_runtime(), identity_, *store, TicketKeys(),
-                        std::bind_front(&PeerMonitorTest::answer_ping, this)};
+                        std::bind_front(&PeerMonitorTest::answer_request, this)};
   NodeTransport transport_{client_process_.get_runtime(), identity_, *store, TicketKeys(),
                            std::bind_front(&PeerMonitorTest::record_pong, this)};
   PeerMonitor monitor_{client_process_.get_runtime(), transport_};
@@ -91,6 +96,24 @@ TEST_F(PeerMonitorTest, PingsFollowRequestsAndTheLinkStaysOpen) {
   EXPECT_THAT(collect_pinged_ids(PeerMonitor::kRecentRequestAge + 1s), ElementsAre(20));
   EXPECT_THAT(collect_pinged_ids(5s), IsEmpty());
   EXPECT_TRUE(server_.is_channel_open(channels_.at(20)));
+}
+
+TEST_F(PeerMonitorTest, AcknowledgementsReplacePingsWithoutDelayingDetection) {
+  add_peers(PeerMonitor::kMaxMeshPeerCount);
+  collect_pinged_ids(1s);
+  acknowledges_entries_ = true;
+  for (int count = 0; count < 20; ++count) {
+    transport_.send_to_peer(3, AppendRequest{});
+    pinged_ids_.erase(3);
+    world.run_for(230ms);
+    EXPECT_FALSE(pinged_ids_.contains(3)) << count;
+  }
+  transport_.send_to_peer(3, AppendRequest{});
+  world.run_for(10ms);
+  acknowledges_entries_ = false;
+  blocked_id_ = 3;
+  world.run_for(LinkMonitor::get_detection_delay(PeerMonitor::kMaxMeshPeerCount));
+  EXPECT_THAT(monitor_.make_report().silent_node_ids(), ElementsAre(3));
 }
 
 TEST_F(PeerMonitorTest, BrokenLinkIsReportedUntilItAnswers) {
