@@ -1,0 +1,1 @@
+add_component(repository_format DEPENDS steadydisk_base)
