@@ -1,2 +1,3 @@
 add_subdirectory(format)
 add_subdirectory(objects)
+add_component(repository DEPENDS steadydisk_repository_format steadydisk_repository_objects)

@@ -1,0 +1,106 @@
+#include "repository/backup_reader.h"
+
+#include "repository/group_commit.h"
+#include "repository/layer_reader.h"
+
+namespace steadydisk::repository {
+namespace {
+
+Result<Manifest> read_visible_manifest(const Lineage& lineage, const JobId& id) {
+  Result<Manifest> manifest = lineage.read_complete_manifest(id.number);
+  if (!manifest || manifest->header.group_commit_id.empty()) {
+    return manifest;
+  }
+  const std::string& commit_id = manifest->header.group_commit_id;
+  const Result<GroupCommit> commit = read_group_commit(lineage.get_store(), commit_id);
+  if (!commit && commit.error().code != ErrorCode::kNotFound) {
+    return tl::unexpected(commit.error());
+  }
+  if (!commit || std::ranges::find(commit->members, id) == commit->members.end()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "backup={} is not committed: {} is missing or does not list it",
+                      format_job_id(id), format_group_commit_key(commit_id));
+  }
+  return manifest;
+}
+
+Result<> add_backup(const Lineage& lineage, const JobId& id, BackupListing& listing) {
+  Result<Manifest> manifest = read_visible_manifest(lineage, id);
+  // A listing is not atomic: it can have a new manifest without the packs that preceded it.
+  if (!manifest && manifest.error().code == ErrorCode::kCorruption) {
+    manifest =
+        BackupReader::open_backup(lineage.get_store(), id).map([](const BackupReader& reader) {
+          return reader.get_manifest();
+        });
+  }
+  if (manifest) {
+    listing.backups.push_back(std::move(manifest->header));
+    return {};
+  }
+  switch (manifest.error().code) {
+    case ErrorCode::kCorruption:
+    case ErrorCode::kFailedPrecondition:
+    case ErrorCode::kUnsupportedVersion:
+      listing.unusable_backups.push_back({id, manifest.error()});
+      return {};
+    case ErrorCode::kNotFound:  // It has been pruned since the listing.
+      return {};
+    default:
+      return tl::unexpected(manifest.error());
+  }
+}
+
+}  // namespace
+
+Result<BackupReader> BackupReader::open_backup(ObjectStore& store, const JobId& id) {
+  return Lineage::load_lineage(store, id.lineage).and_then([&](Lineage&& lineage) {
+    return read_visible_manifest(lineage, id).map([&](Manifest&& manifest) {
+      return BackupReader(std::move(lineage), std::move(manifest));
+    });
+  });
+}
+
+std::unique_ptr<BlockSource> BackupReader::read_contents(Interval blocks) const {
+  return std::make_unique<LayerReader>(lineage_, manifest_.header.id.number, manifest_.layers,
+                                       blocks);
+}
+
+std::unique_ptr<BlockSource> BackupReader::read_changes(Interval blocks) const {
+  return std::make_unique<LayerReader>(lineage_, manifest_.header.id.number,
+                                       std::span(manifest_.layers).last(1), blocks);
+}
+
+Result<uint64_t> verify_backup(ObjectStore& store, const JobId& id) {
+  return BackupReader::open_backup(store, id).and_then([](const BackupReader& reader) {
+    uint64_t data_block_count = 0;
+    const auto count_blocks = [&](const BlockRun& run) {
+      data_block_count += run.data.size() / kBlockSize;
+      return Result<>();
+    };
+    const Interval all_blocks{0, reader.get_manifest().header.snapshot.get_block_count()};
+    return consume_runs(*reader.read_contents(all_blocks), count_blocks).map([&] {
+      return data_block_count;
+    });
+  });
+}
+
+Result<BackupListing> list_backups(ObjectStore& store, const std::optional<std::string>& lineage) {
+  const auto make_vector = [](const Lineage& only) { return std::vector{only}; };
+  const Result<std::vector<Lineage>> lineages =
+      lineage ? Lineage::load_lineage(store, *lineage).map(make_vector)
+              : Lineage::load_all_lineages(store);
+  if (!lineages) {
+    return tl::unexpected(lineages.error());
+  }
+  BackupListing listing;
+  for (const Lineage& loaded : *lineages) {
+    for (const JobId& id : loaded.get_backup_ids()) {
+      if (const Result<> result = add_backup(loaded, id, listing); !result) {
+        return tl::unexpected(result.error());
+      }
+    }
+  }
+  return listing;
+}
+
+}  // namespace steadydisk::repository

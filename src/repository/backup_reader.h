@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "repository/block_source.h"
+#include "repository/lineage.h"
+
+// Every function blocks, and none writes to the repository.
+namespace steadydisk::repository {
+
+// Reads fail with kCorruption if an object is missing, truncated, corrupt or foreign, and with
+// kNotFound if the backup has been pruned. They never return unverified data.
+class BackupReader {
+ public:
+  // Fails with kFailedPrecondition if the backup's group is not committed. `store` must outlive
+  // the reader, which must outlive its sources and must not be moved while they exist.
+  static Result<BackupReader> open_backup(ObjectStore& store, const JobId& id);
+
+  const Manifest& get_manifest() const { return manifest_; }
+
+  // The snapshot's contents within `blocks`. The omitted blocks are zeros.
+  std::unique_ptr<BlockSource> read_contents(Interval blocks) const;
+  // The omitted blocks equal those of the snapshot `base_identity`, or zeros if there is none.
+  std::unique_ptr<BlockSource> read_changes(Interval blocks) const;
+
+ private:
+  BackupReader(Lineage lineage, Manifest manifest)
+      : lineage_(std::move(lineage)), manifest_(std::move(manifest)) {}
+
+  Lineage lineage_;
+  Manifest manifest_;
+};
+
+// Reads and checks everything that a restore reads. Returns the number of data blocks.
+Result<uint64_t> verify_backup(ObjectStore& store, const JobId& id);
+
+struct UnusableBackup {
+  JobId id;
+  Error error;
+};
+
+struct BackupListing {
+  // Each has an intact manifest, and all its packs with the expected sizes. Only verify_backup()
+  // detects damage inside a pack.
+  std::vector<BackupHeader> backups;
+  // Damaged, uncommitted, or from a newer release. A prune removes them only if it names them.
+  std::vector<UnusableBackup> unusable_backups;
+};
+
+// Without `lineage`, it lists the whole repository. A lineage's backups ascend by job number.
+Result<BackupListing> list_backups(ObjectStore& store,
+                                   const std::optional<std::string>& lineage = std::nullopt);
+
+}  // namespace steadydisk::repository

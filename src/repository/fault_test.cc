@@ -1,0 +1,253 @@
+#include <condition_variable>
+#include <mutex>
+#include <random>
+#include <set>
+#include <thread>
+
+#include "repository/image_fixture.h"
+#include "repository/memory_store_fake.h"
+#include "repository/objects/store_fixture.h"
+#include "repository/prune.h"
+
+namespace steadydisk::repository {
+namespace {
+
+using testing::IsEmpty;
+
+// Runs one job at a time, and switches between them in yield_job(), as `seed` determines.
+class Scheduler {
+ public:
+  explicit Scheduler(uint32_t seed) : random_(seed) {}
+
+  void run_jobs(const std::vector<std::function<void()>>& jobs) {
+    std::vector<std::jthread> threads;
+    const std::lock_guard start_lock(mutex_);
+    for (size_t index = 0; index < jobs.size(); ++index) {
+      unfinished_jobs_.push_back(index);
+      threads.emplace_back([this, &jobs, index] {
+        const std::lock_guard lock(mutex_);
+        wait_for_selection(index);
+        jobs[index]();
+        std::erase(unfinished_jobs_, index);
+        select_job();
+      });
+    }
+    select_job();
+  }
+
+  void yield_job() {
+    if (--remaining_step_count_ == 0) {
+      const size_t index = current_job_;
+      select_job();
+      wait_for_selection(index);
+    }
+  }
+
+ private:
+  void select_job() {
+    if (!unfinished_jobs_.empty()) {
+      current_job_ = unfinished_jobs_[random_() % unfinished_jobs_.size()];
+      const uint32_t max_step_count = 8 << random_() % 5;
+      remaining_step_count_ = 1 + random_() % max_step_count;
+      selected_.notify_all();
+    }
+  }
+  void wait_for_selection(size_t index) {
+    selected_.wait(mutex_, [&] { return current_job_ == index; });
+  }
+
+  std::mt19937 random_;
+  std::mutex mutex_;
+  std::condition_variable_any selected_;
+  std::vector<size_t> unfinished_jobs_;
+  size_t current_job_ = 0;
+  uint32_t remaining_step_count_ = 0;
+};
+
+// Starts with the chain of backups 1, 2 and 3. Each adds one pack that the later ones need.
+class FaultTest : public testing::Test {
+ protected:
+  FaultTest() {
+    for (const uint64_t number : {1, 2, 3}) {
+      STEADYDISK_CHECK(write_next_backup(number, number - 1));
+    }
+    initial_store_ = store_;
+  }
+
+  Result<Manifest> write_next_backup(uint64_t number, uint64_t base) {
+    Image& image = images_[number] =
+        base == 0 ? Image{9, 9, 0, 0, 0, 0, 0, 0, 9, 9} : images_[base];
+    image.at(number) = number;
+    return write_image(store_, make_request({"a", number}, base, image.size()), images_[base],
+                       image);
+  }
+
+  Result<PruneSummary> prune_backups(uint64_t number, const std::vector<uint64_t>& removed) {
+    return prune_lineage(store_, {"a", number}, removed, 0);
+  }
+
+  // Returns the numbers of the listed backups, each of which must restore.
+  std::set<uint64_t> restore_listed_backups() {
+    std::set<uint64_t> numbers;
+    for (const BackupHeader& header : get_value(list_backups(store_)).backups) {
+      EXPECT_EQ(get_value(restore_image(store_, header.id)), images_.at(header.id.number));
+      numbers.insert(header.id.number);
+    }
+    return numbers;
+  }
+
+  // Runs `job` with a failure at each of its steps in turn, and calls `check` after each run.
+  void fail_each_step(const std::function<Result<>()>& job, const std::function<void()>& check) {
+    for (int failing_step = 0; !HasFailure(); ++failing_step) {
+      SCOPED_TRACE(failing_step);
+      store_ = initial_store_;
+      int step_count = 0;
+      store_.hook = [&]() -> Result<> {
+        return step_count++ == failing_step ? make_error(ErrorCode::kNoSpace, "injected")
+                                            : Result<>();
+      };
+      const Result<> result = job();
+      store_.hook = nullptr;
+      if (step_count <= failing_step) {
+        EXPECT_TRUE(is_success(result));
+        return;
+      }
+      EXPECT_TRUE(is_error(result, ErrorCode::kNoSpace, "injected"));
+      EXPECT_THAT(get_value(list_backups(store_)).unusable_backups, IsEmpty());
+      check();
+    }
+  }
+
+  MemoryStore store_;
+  MemoryStore initial_store_;
+  std::map<uint64_t, Image> images_;
+};
+
+TEST_F(FaultTest, NamesEachDamagedObject) {
+  MemoryStore foreign;
+  ASSERT_TRUE(
+      write_image(foreign, make_request({"a", 1}, 0, 10), {}, {5, 5, 0, 0, 0, 0, 0, 0, 5, 5}));
+  const std::string foreign_pack =
+      foreign.objects.at(format_object_key({{"a", 1}, ObjectKind::kPack}));
+  for (const auto& [key, bytes] : initial_store_.objects) {
+    const ObjectName name = parse_object_key(key).value();
+    const JobId id{"a", name.kind == ObjectKind::kPack ? 3 : name.job.number};
+    std::vector<std::string> replacements{"", bytes.substr(0, bytes.size() - 1), foreign_pack};
+    for (size_t offset = 0; offset < bytes.size(); offset += 61) {
+      replacements.emplace_back(bytes)[offset] ^= 1;
+    }
+    for (const std::string& replacement : replacements) {
+      store_.objects[key] = replacement;
+      ASSERT_TRUE(is_error(verify_backup(store_, id), ErrorCode::kCorruption, key));
+    }
+    store_.objects.erase(key);
+    EXPECT_TRUE(is_error(
+        verify_backup(store_, id),
+        name.kind == ObjectKind::kPack ? ErrorCode::kCorruption : ErrorCode::kNotFound, key));
+    store_.objects[key] = bytes;
+  }
+}
+
+TEST_F(FaultTest, NeitherListsNorExtendsABackupWithATruncatedPack) {
+  const std::string key = format_object_key({{"a", 2}, ObjectKind::kPack});
+  store_.objects.at(key).pop_back();
+  EXPECT_EQ(restore_listed_backups(), std::set<uint64_t>{1});
+  EXPECT_EQ(get_value(list_backups(store_)).unusable_backups.size(), 2);
+  EXPECT_TRUE(is_error(write_next_backup(4, 3), ErrorCode::kCorruption, key));
+  EXPECT_TRUE(is_success(write_next_backup(5, 0)));
+}
+
+TEST_F(FaultTest, PruneKeepsThePacksOfACorruptManifestAndForeignObjects) {
+  store_.objects.at(format_object_key({{"a", 3}})).back() ^= 1;
+  store_.objects["lineages/a/notes.txt"] = "foreign";
+  const std::string key = format_object_key({{"a", 3}, ObjectKind::kPack});
+  EXPECT_TRUE(is_error(prune_backups(4, {}), ErrorCode::kCorruption, "backup=a/3"));
+  EXPECT_TRUE(is_error(prune_backups(5, {9}), ErrorCode::kNotFound, "backup=a/9"));
+  EXPECT_TRUE(store_.objects.contains(key));
+  EXPECT_TRUE(is_success(prune_backups(6, {3})));
+  EXPECT_FALSE(store_.objects.contains(key));
+  EXPECT_TRUE(store_.objects.contains("lineages/a/notes.txt"));
+}
+
+TEST_F(FaultTest, RestoresDespiteACorruptTombstoneAndReplacesIt) {
+  ASSERT_TRUE(is_success(prune_backups(4, {1})));
+  const std::string key = format_object_key({{"a", 4}, ObjectKind::kTombstone, 1});
+  store_.objects.at(key).back() ^= 1;
+  EXPECT_EQ(restore_listed_backups(), (std::set<uint64_t>{2, 3}));
+  EXPECT_TRUE(is_error(write_next_backup(5, 3), ErrorCode::kCorruption, key));
+  EXPECT_TRUE(is_success(prune_backups(6, {})));
+  EXPECT_TRUE(is_success(write_next_backup(7, 3)));
+}
+
+TEST_F(FaultTest, PrunesABackupThatFailedAtAnyStep) {
+  fail_each_step([&] { return write_next_backup(4, 3).map([](const Manifest&) {}); },
+                 [&] {
+                   const std::set<uint64_t> numbers = restore_listed_backups();
+                   store_.objects[format_object_key({{"a", 4}, ObjectKind::kPack, 1, true})] = "x";
+                   ASSERT_TRUE(is_success(prune_backups(5, {})));
+                   EXPECT_EQ(restore_listed_backups(), numbers);
+                   EXPECT_EQ(store_.objects.size(), numbers.contains(4) ? 10 : 8);
+                 });
+}
+
+TEST_F(FaultTest, CompletesAPruneThatFailedAtAnyStep) {
+  fail_each_step(
+      [&] {
+        return prune_backups(4, {1, 3}).map([](const PruneSummary&) {});
+      },
+      [&] {
+        EXPECT_THAT(restore_listed_backups(),
+                    testing::AnyOf(testing::ElementsAre(2), testing::SizeIs(3)));
+        ASSERT_TRUE(is_success(prune_backups(5, {1, 3})));
+        EXPECT_EQ(restore_listed_backups(), std::set<uint64_t>{2});
+        EXPECT_EQ(store_.objects.size(), 5);
+      });
+}
+
+// Jobs 4 and 5 belong to workers that were presumed dead, and still run beside the later jobs.
+TEST_F(FaultTest, ConcurrentJobsLoseNoConfirmedBackup) {
+  std::set<std::pair<uint64_t, bool>> outcomes;
+  for (uint32_t seed = 0; seed < 2000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    store_ = initial_store_;
+    Scheduler scheduler(seed);
+    store_.hook = [&] {
+      scheduler.yield_job();
+      return Result<>();
+    };
+    std::set<uint64_t> expected{1};
+    const auto record_result = [&](uint64_t number, const auto& result) {
+      EXPECT_TRUE(result || is_error(result, ErrorCode::kFenced, "superseded") ||
+                  is_error(result, ErrorCode::kNotFound, "backup=a/"))
+          << result.error().message;
+      outcomes.emplace(number, result.has_value());
+      return result.has_value();
+    };
+    const auto run_backup = [&](uint64_t number, uint64_t base) {
+      return record_result(number, write_next_backup(number, base)) &&
+             expected.insert(number).second;
+    };
+    const auto run_restore = [&] {
+      const Result<Image> image = restore_image(store_, {"a", 3});
+      EXPECT_TRUE(!record_result(3, image) || *image == images_[3]);
+    };
+    const auto run_current_jobs = [&] {
+      if (seed % 4 != 0 && run_backup(6, 3) && seed % 4 != 1 && run_backup(7, 6)) {
+        expected.erase(6);
+        record_result(8, prune_backups(8, {6}));
+      }
+    };
+    scheduler.run_jobs({run_restore, run_current_jobs, [&] { run_backup(4, 1); },
+                        [&] {
+                          record_result(5, prune_backups(5, {2, 3}));
+                        }});
+    store_.hook = nullptr;
+    EXPECT_THAT(restore_listed_backups(), testing::IsSupersetOf(expected));
+  }
+  for (const uint64_t number : {3, 4, 5, 6}) {
+    EXPECT_TRUE(outcomes.contains({number, false}) && outcomes.contains({number, true})) << number;
+  }
+}
+
+}  // namespace
+}  // namespace steadydisk::repository

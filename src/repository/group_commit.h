@@ -1,0 +1,20 @@
+#pragma once
+
+#include "repository/format/manifest.h"
+#include "repository/format/markers.h"
+#include "repository/objects/object_store.h"
+
+// Consistency groups. Every function blocks.
+namespace steadydisk::repository {
+
+// Makes all members visible at once. They must be complete backups of one cut, with `commit.id` as
+// their group_commit_id. It can be repeated. An id must never be used with different members.
+Result<> commit_group(ObjectStore& store, const GroupCommit& commit);
+
+// Fails with kNotFound if the group is not committed.
+Result<GroupCommit> read_group_commit(ObjectStore& store, const std::string& commit_id);
+
+// Deletes the commits whose members have all been pruned, and returns their count.
+Result<uint64_t> prune_group_commits(ObjectStore& store);
+
+}  // namespace steadydisk::repository

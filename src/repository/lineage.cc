@@ -1,0 +1,191 @@
+#include "repository/lineage.h"
+
+#include <absl/strings/escaping.h>
+
+#include "repository/format/markers.h"
+
+namespace steadydisk::repository {
+
+Result<std::string> read_object(ObjectStore& store, const ObjectInfo& object, uint64_t max_bytes) {
+  if (object.size_bytes == 0 || object.size_bytes > max_bytes) {
+    return make_error(ErrorCode::kCorruption,
+                      "{} is truncated or foreign: size_bytes={} is not between 1 and {}",
+                      object.id.key, object.size_bytes, max_bytes);
+  }
+  return store.get_object(object.id, {0, object.size_bytes});
+}
+
+Result<std::vector<Lineage>> Lineage::load_prefix(ObjectStore& store, const std::string& prefix) {
+  return store.list_objects(prefix).map([&](const std::vector<ObjectInfo>& objects) {
+    std::vector<Lineage> lineages;
+    for (const ObjectInfo& object : objects) {
+      if (const std::optional<ObjectName> name = parse_object_key(object.id.key)) {
+        if (lineages.empty() || lineages.back().name_ != name->job.lineage) {
+          lineages.push_back(Lineage(store, name->job.lineage));
+        }
+        LineageObject& entry = lineages.back().objects_[object.id.key];
+        entry.name = *name;
+        entry.versions.push_back(object);
+      }
+    }
+    return lineages;
+  });
+}
+
+// Fails with kNotFound if a concurrent prune has replaced a listed tombstone.
+Result<> Lineage::read_tombstones() {
+  for (const auto& [key, object] : objects_) {
+    const ObjectName& name = object.name;
+    if (name.kind != ObjectKind::kTombstone || name.is_partial) {
+      continue;
+    }
+    const Result<IntervalSet> jobs =
+        read_object(*store_, object.versions.front(), kMaxMarkerBytes)
+            .and_then([&](const std::string& bytes) { return decode_tombstone(name, bytes); });
+    if (jobs) {
+      for (const Interval interval : jobs->get_intervals()) {
+        pruned_jobs_.insert(interval);
+      }
+    } else if (jobs.error().code == ErrorCode::kCorruption) {
+      tombstone_status_ = make_error(ErrorCode::kCorruption, "{}; a prune replaces this tombstone",
+                                     jobs.error().message);
+    } else {
+      return tl::unexpected(jobs.error());
+    }
+  }
+  return {};
+}
+
+Result<Lineage> Lineage::load_lineage(ObjectStore& store, const std::string& name) {
+  if (!is_valid_identifier(name)) {
+    return make_error(ErrorCode::kInvalidArgument, "lineage='{}' is invalid", absl::CEscape(name));
+  }
+  constexpr int kMaxAttemptCount = 4;
+  for (int attempt_index = 0; attempt_index < kMaxAttemptCount; ++attempt_index) {
+    auto lineages = load_prefix(store, fmt::format("{}{}/", kLineagePrefix, name));
+    if (!lineages) {
+      return tl::unexpected(lineages.error());
+    }
+    Lineage lineage = lineages->empty() ? Lineage(store, name) : std::move(lineages->front());
+    const Result<> result = lineage.read_tombstones();
+    if (result || result.error().code != ErrorCode::kNotFound) {
+      return result.map([&] { return std::move(lineage); });
+    }
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the tombstones of lineage={} changed during each of {} listings", name,
+                    kMaxAttemptCount);
+}
+
+Result<std::vector<Lineage>> Lineage::load_all_lineages(ObjectStore& store) {
+  Result<std::vector<Lineage>> lineages = load_prefix(store, std::string(kLineagePrefix));
+  for (size_t index = 0; lineages && index < lineages->size(); ++index) {
+    if (Lineage& lineage = (*lineages)[index]; !lineage.read_tombstones()) {
+      Result<Lineage> reloaded = load_lineage(store, lineage.name_);
+      if (!reloaded) {
+        return tl::unexpected(reloaded.error());
+      }
+      lineage = std::move(*reloaded);
+    }
+  }
+  return lineages;
+}
+
+Result<Lineage> Lineage::load_for_job(ObjectStore& store, const JobId& job, uint64_t max_number) {
+  if (job.number == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "job_number=0 is invalid");
+  }
+  Result<Lineage> lineage = load_lineage(store, job.lineage);
+  if (lineage && !lineage->objects_.empty()) {
+    const auto& [key, object] = *lineage->objects_.rbegin();
+    if (object.name.job.number > max_number) {
+      return make_error(ErrorCode::kFenced, "job={} is superseded: the repository has {}",
+                        format_job_id(job), key);
+    }
+  }
+  return lineage;
+}
+
+Result<Lineage> Lineage::load_for_running_job(ObjectStore& store, const JobId& job) {
+  return load_for_job(store, job, job.number);
+}
+
+Result<Lineage> Lineage::load_for_new_job(ObjectStore& store, const JobId& job) {
+  return load_for_job(store, job, job.number - 1);
+}
+
+std::vector<JobId> Lineage::get_backup_ids() const {
+  std::vector<JobId> ids;
+  for (const auto& [key, object] : objects_) {
+    if (object.name.kind == ObjectKind::kManifest && !object.name.is_partial &&
+        !pruned_jobs_.contains(object.name.job.number)) {
+      ids.push_back(object.name.job);
+    }
+  }
+  return ids;
+}
+
+Result<> Lineage::check_not_pruned(uint64_t job_number) const {
+  if (pruned_jobs_.contains(job_number)) {
+    return make_error(ErrorCode::kNotFound, "backup={} has been pruned",
+                      format_job_id({name_, job_number}));
+  }
+  return {};
+}
+
+Result<Manifest> Lineage::read_manifest(uint64_t job_number) const {
+  const JobId id{name_, job_number};
+  return check_not_pruned(job_number).and_then([&]() -> Result<Manifest> {
+    const auto object = objects_.find(format_object_key({id}));
+    if (object == objects_.end()) {
+      return make_error(ErrorCode::kNotFound, "backup={} does not exist: {} is missing",
+                        format_job_id(id), format_object_key({id}));
+    }
+    return read_object(*store_, object->second.versions.front(), kMaxManifestBytes)
+        .map_error([&](const Error& error) { return diagnose_read_error(job_number, error); })
+        .and_then([&](const std::string& bytes) { return decode_manifest(id, bytes); });
+  });
+}
+
+Result<Manifest> Lineage::read_complete_manifest(uint64_t job_number) const {
+  Result<Manifest> manifest = read_manifest(job_number);
+  if (!manifest) {
+    return manifest;
+  }
+  for (const Layer& layer : manifest->layers) {
+    for (const PackReference& pack : layer) {
+      const std::string key = pack.get_key(name_);
+      const auto object = objects_.find(key);
+      if (object == objects_.end()) {
+        return tl::unexpected(diagnose_read_error(job_number, {ErrorCode::kNotFound, key}));
+      }
+      const uint64_t size_bytes = object->second.versions.front().size_bytes;
+      if (size_bytes != pack.get_size_bytes()) {
+        return make_error(ErrorCode::kCorruption,
+                          "{} is truncated or foreign: size_bytes={}, expected {}", key, size_bytes,
+                          pack.get_size_bytes());
+      }
+    }
+  }
+  return manifest;
+}
+
+const ObjectId& Lineage::get_pack_id(const PackReference& pack) const {
+  return objects_.at(pack.get_key(name_)).versions.front().id;
+}
+
+Error Lineage::diagnose_read_error(uint64_t job_number, Error error) const {
+  if (error.code != ErrorCode::kNotFound) {
+    return error;
+  }
+  const Result<> status = load_lineage(*store_, name_).and_then([&](const Lineage& current) {
+    return current.check_not_pruned(job_number);
+  });
+  if (!status) {
+    return status.error();
+  }
+  return {ErrorCode::kCorruption, fmt::format("an object of backup={} is missing: {}",
+                                              format_job_id({name_, job_number}), error.message)};
+}
+
+}  // namespace steadydisk::repository

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "repository/format/manifest.h"
+#include "repository/objects/object_store.h"
+
+namespace steadydisk::repository {
+
+// Reads a listed object whole. One above `max_bytes` gives kCorruption.
+Result<std::string> read_object(ObjectStore& store, const ObjectInfo& object, uint64_t max_bytes);
+
+struct LineageObject {
+  ObjectName name;
+  // Oldest first. Keys are never reused, so the first is the original, and readers use only it.
+  std::vector<ObjectInfo> versions;
+};
+
+// One listing of a lineage's objects, with the contents of its tombstones. It ignores keys that
+// this library does not create. The store must outlive it.
+class Lineage {
+ public:
+  static Result<Lineage> load_lineage(ObjectStore& store, const std::string& name);
+  // Fails with kFenced if a job that is newer than `job` has written an object.
+  static Result<Lineage> load_for_running_job(ObjectStore& store, const JobId& job);
+  // Also fails with kFenced if the number of `job` has been used.
+  static Result<Lineage> load_for_new_job(ObjectStore& store, const JobId& job);
+  static Result<std::vector<Lineage>> load_all_lineages(ObjectStore& store);
+
+  // By key, and thus by ascending job number.
+  const std::map<std::string, LineageObject>& get_objects() const { return objects_; }
+  const IntervalSet& get_pruned_jobs() const { return pruned_jobs_; }
+  // An error if a corrupt tombstone was skipped. It must not prevent a restore.
+  const Result<>& get_tombstone_status() const { return tombstone_status_; }
+  // The ascending ids of the jobs that have a manifest and are not pruned.
+  std::vector<JobId> get_backup_ids() const;
+
+  // Fails with kNotFound if the backup is absent or pruned.
+  Result<Manifest> read_manifest(uint64_t job_number) const;
+  // Also fails, with kCorruption, unless each of its packs is listed with the expected size.
+  Result<Manifest> read_complete_manifest(uint64_t job_number) const;
+  // `pack` is from read_complete_manifest().
+  const ObjectId& get_pack_id(const PackReference& pack) const;
+
+  // Translates the failure of a read of the backup's objects. It loads the lineage again, to
+  // distinguish a concurrent prune (kNotFound) from damage (kCorruption).
+  Error diagnose_read_error(uint64_t job_number, Error error) const;
+
+  ObjectStore& get_store() const { return *store_; }
+  const std::string& get_name() const { return name_; }
+
+ private:
+  Lineage(ObjectStore& store, std::string name) : store_(&store), name_(std::move(name)) {}
+
+  static Result<std::vector<Lineage>> load_prefix(ObjectStore& store, const std::string& prefix);
+  static Result<Lineage> load_for_job(ObjectStore& store, const JobId& job, uint64_t max_number);
+  Result<> read_tombstones();
+  Result<> check_not_pruned(uint64_t job_number) const;
+
+  ObjectStore* store_;
+  std::string name_;
+  std::map<std::string, LineageObject> objects_;
+  IntervalSet pruned_jobs_;
+  Result<> tombstone_status_;
+};
+
+}  // namespace steadydisk::repository
