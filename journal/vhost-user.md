@@ -80,6 +80,19 @@ A malformed queue halts its device and keeps the connection, since QEMU would pr
 A `BlockQueue` gets an immutable `QueueSettings` that holds every file descriptor, and all its other state can be recovered from shared memory. So it can
 start on any thread or in a successor process. A kick only schedules a step, which a polling loop could do as well. None of the three is built.
 
+## Beside NBD
+
+Three alternating runs of the `dev` build on 12 cores, with every read verified. The machine's other cores were busy. The release build and the full storm are not yet measured.
+
+| Workload | NBD | vhost-user |
+| --- | --- | --- |
+| One disk, 8 KiB, half writes, depth 1: IOPS | 6,647, 5,471, 6,620 | 5,859, 6,434, 7,711 |
+| The same at depth 64 | 85,022, 87,502, 79,339 | 105,601, 87,227, 92,467 |
+| `storm --scale 0.1`: idle write p99, ms | 4.0, 3.9, 3.5 | 4.0, 3.3, 5.6 |
+| Its storm write p99, ms | 3.7, 5.6, 3.8 | 4.4, 3.6, 4.6 |
+
+The ranges overlap in every row. The third storm over vhost-user ran some minutes after the others, because a time limit had ended its first attempt.
+
 ## Wrong guesses
 
 - `downtime-limit=0` was expected to hold a migration, and instead ends it after the first pass. The tests relay the stream.
