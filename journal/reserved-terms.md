@@ -56,3 +56,51 @@ have secured a write in a term that it has forgotten. Any takeover that needs no
 After a power loss no primary runs, so nothing changes. After a rack's outage, it lasts until the silent voter is replaced.
 
 A voter that restarts while only another voter is silent causes one election.
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+| --- | --- |
+| Count the spare's promise | It still waits for two devices, and fails without a spare. A restarted voter needs the same answers. |
+| A separate small write for the promise | A stalled device delays it too. |
+| Reserve terms, without P4 | Each restart of a node would cause an election in all its groups, during the joint configuration that reinstates it. |
+| **Reserve terms** | No device, one flag, and 8 bytes for each member. |
+
+## Model
+
+`model/log_reservation.pml` reserves one term, and leaves both the promise and the log unsynced. Each of its six rules has a counterexample.
+[The manual](../docs/model.md) lists the regular searches. These larger ones ran once, without a violation:
+
+| Terms | Entries | Adds | States | Result |
+| --- | --- | --- | --- | --- |
+| 2 | 1 | An old disk, one restart | 10,744,929 | Exhaustive |
+| 3 | 1 | Two restarts | 11,972,981 | Exhaustive |
+| 2 | 2, no writes | A voter's replacement, no hedges | 9,264,375 | Exhaustive |
+| 2 | 2 | Two restarts | 13,644,743 | Stopped at 2 GiB |
+| 2 | 2 | Hedges in the second term | 13,644,048 | Stopped at 2 GiB |
+
+A reservation was not modelled together with a damaged tail, a change of the spare, or both an old disk and a replacement. The
+conditions of P1 on the membership, and the flag of P2, have no switch, and rest on the argument above.
+
+## Results
+
+A simulated storm: 12 nodes, 2,880 groups, 30,000 writes a second, and devices like those of `fiora`. One node pauses for good
+while every disk is snapshotted. These are the writes above 10 ms among the next 36,000. The simulator has no CPU cost.
+
+| | Each of six seeds | With the cause `election` | Longest, ms |
+| --- | --- | --- | --- |
+| Before | 36, 52, 48, 44, 60, 40 | 36 to 61 | 16.6 |
+| Reserved terms | 4, 9, 0, 1, 1, 7 | 0 | 17.1 |
+| Also [inline data](inline-data.md) | 0, 0, 0, 0, 0, 0 | 0 | Just under 10 |
+
+Real processes, both with inline data: six `fiora` nodes, TLS, 48 disks and 12,000 verified IOPS. Each healthy node pauses once
+for 250 ms, among 78,000 writes. The runs alternated on 12 reserved cores of an overloaded machine, whose idle p99 was 2 to 9 ms.
+
+| | Writes above 10 ms | The gateway's cause `election` | `silent_primary` | Longest, ms |
+| --- | --- | --- | --- | --- |
+| Without a reservation | 207, 150, 27 | 46, 50, 8 | 22, 54, 2 | 24, 69, 13 |
+| With it | 18, 8, 45 | 0, 0, 0 | 0, 0, 1 | 13, 11, 21 |
+
+Most of the others were stalls of the gateway's process, so the totals overlap.

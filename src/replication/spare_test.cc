@@ -182,6 +182,20 @@ TEST_F(SpareTest, SpareCountsOnlyWithEveryUncommittedPredecessor) {
   EXPECT_EQ(count_spare_entries(), 3);
 }
 
+TEST_F(SpareTest, SecuredWritesDoNotRaiseTheHedgeDelay) {
+  for (int count = 0; count < 64; ++count) {
+    ASSERT_TRUE(write_block(1, 0, 2));
+  }
+  // A write behind an uncommitted hedge has no delay, so each one commits before the next.
+  for (int count = 0; count < 128; ++count) {
+    set_hanging({2, 3});
+    ASSERT_TRUE(wait_for_commit(send_operation(1, make_next_write({0, 1}, 3)), 3ms))
+        << "count=" << count;
+    set_hanging({2, 3}, false);
+    world.run_for(10ms);
+  }
+}
+
 TEST_F(SpareTest, WritesStallAtTheBoundOfTheBacklog) {
   isolated_ids = {3};
   set_hanging({2});

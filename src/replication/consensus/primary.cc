@@ -463,7 +463,11 @@ void Primary::answer_secured_waiters() {
 void Primary::answer_mutation(Waiter& waiter) {
   if (!std::exchange(waiter.is_answered, true)) {
     NodeContext& node = context_.node;
-    node.hedge_policy.record_write(waiter.appended_bytes, node.get_time() - waiter.start_time);
+    if (waiter.threshold > context_.log.get_commit_index()) {
+      node.hedge_policy.record_secured_write();
+    } else {
+      node.hedge_policy.record_write(waiter.appended_bytes, node.get_time() - waiter.start_time);
+    }
     send_commit_reply(waiter);
   }
 }

@@ -4,8 +4,14 @@
 
 namespace steadydisk {
 
+void HedgePolicy::add_token() {
+  // Until a failed voter is replaced, each write of a group with a slow survivor is hedged.
+  constexpr size_t kMaxBurstEntryCount = 1024;
+  token_count_ = std::min(token_count_ + 1, kMaxBurstEntryCount * kWritesPerHedgedEntry);
+}
+
 void HedgePolicy::record_write(size_t data_bytes, Duration latency) {
-  token_count_ = std::min(token_count_ + 1, kMaxEntryCount * kWritesPerHedgedEntry);
+  add_token();
   SizeClass& size_class = classes_[get_class(data_bytes)];
   size_class.latencies[size_class.write_count++ % kSampleCount] = latency;
   if (size_class.write_count % (kSampleCount / 8) != 0) {

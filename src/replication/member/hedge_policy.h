@@ -13,11 +13,14 @@ namespace steadydisk {
 // spares. journal/spare-member.md compares the alternatives.
 class HedgePolicy {
  public:
-  // The most entries that may be hedged at once, and that one group may have uncommitted.
+  // The most hedged entries that one group may have uncommitted, and the initial budget.
   static constexpr size_t kMaxEntryCount = 256;
 
-  // `latency` is from the append of a mutation with `data_bytes` to its reply.
+  // `latency` is from the append of a mutation with `data_bytes` to its commit.
   void record_write(size_t data_bytes, Duration latency);
+  // A secured write is no sample. Its latency includes the delay, which would thus raise itself
+  // until nothing is hedged, whenever over a quarter of the writes need the spare.
+  void record_secured_write() { add_token(); }
   // Tukey's outer fence of the recent latencies of that size: three interquartile ranges above the
   // upper quartile. A constant round trip adds to it once, and a quarter of the writes can stall
   // without raising it.
@@ -39,6 +42,8 @@ class HedgePolicy {
   };
 
   static size_t get_class(size_t data_bytes) { return std::bit_width(data_bytes / kBlockSize); }
+
+  void add_token();
 
   std::array<SizeClass, std::bit_width(kMaxTransferBlocks) + 1> classes_;
   size_t token_count_ = kMaxEntryCount * kWritesPerHedgedEntry;  // Each write adds one.
