@@ -17,7 +17,8 @@ directory or an S3 bucket. It is a blocking library, and no program links it yet
 | A listing is always ListObjectVersions | ListObjectsV2 for unversioned buckets | One path. A server without that call is unsupported. |
 | A missing root or bucket is not `kNotFound` | | An unmounted directory must not look like an empty repository. An empty mount point still does. |
 
-The store must list every object whose write has completed.
+The store must list every object whose write has completed. The tests run MinIO 2025.01.20. The contract tests for a bucket with
+object lock also passed once with SeaweedFS. radosgw and AWS have not been tried.
 
 ## Formats
 
@@ -85,6 +86,8 @@ A successful backup B keeps its packs beside a prune P that does not name it:
 
 Step 4 exists because a listing is not atomic. While P is paused in step 2, a successor of B can appear and a newer prune can delete B,
 so that P sees neither. A second listing misses all newer jobs only if their tombstones were replaced, and P's are deleted before those.
+2,000 random schedules passed without either check of step 4, and so did a first test with three pauses: the newer backups' packs
+revealed them. That test now uses backups without changes, and fails without each check.
 
 One tombstone for each removed job could never be deleted, because the job's manifest may still arrive. At one backup a minute, each listing
 would grow by 1,440 keys a day. With intervals, a lineage has two tombstones.

@@ -204,6 +204,57 @@ TEST_F(FaultTest, CompletesAPruneThatFailedAtAnyStep) {
       });
 }
 
+// Prune 5 pauses at any three steps. In each pause a new backup replaces the previous one, so that
+// a listing that spans the pause contains neither. These backups have no changes, and so no packs.
+TEST_F(FaultTest, PausedPruneKeepsThePacksOfBackupsThatItsListingsMiss) {
+  const auto run_with_pauses = [&](const std::vector<int>& pause_steps, bool deletes_tombstones) {
+    SCOPED_TRACE(testing::PrintToString(pause_steps));
+    store_ = initial_store_;
+    int step_count = 0;
+    bool is_paused = false;
+    uint64_t newest = 0;
+    const auto write_unchanged_backup = [&](uint64_t number, uint64_t base) {
+      const Image& image = images_[number] = images_[base];
+      return write_image(store_, make_request({"a", number}, base, image.size()), image, image);
+    };
+    const auto replace_newest = [&](uint64_t number) {
+      ASSERT_TRUE(is_success(write_unchanged_backup(number, newest)));
+      auto tombstones = store_.objects;
+      std::erase_if(tombstones,
+                    [](const auto& object) { return !object.first.ends_with("tombstone"); });
+      ASSERT_TRUE(is_success(prune_backups(number + 1, {std::exchange(newest, number)})));
+      if (!deletes_tombstones) {  // The state of a prune that stopped before its last deletions.
+        store_.objects.merge(tombstones);
+      }
+    };
+    store_.hook = [&] {
+      if (!std::exchange(is_paused, true)) {
+        const int step = step_count++;
+        if (step == pause_steps[0] && write_unchanged_backup(6, 3)) {
+          newest = 6;
+        } else if (newest != 0 && (step == pause_steps[1] || step == pause_steps[2])) {
+          replace_newest(step == pause_steps[1] ? 7 : 9);
+        }
+        is_paused = false;
+      }
+      return Result<>();
+    };
+    std::ignore = prune_backups(5, {3});
+    store_.hook = nullptr;
+    EXPECT_TRUE(newest == 0 || restore_listed_backups().contains(newest));
+    return step_count;
+  };
+  const int step_count = run_with_pauses({-1, -1, -1}, /*deletes_tombstones=*/true);
+  for (int third = 0; third < step_count; ++third) {
+    for (int second = 0; second < third; ++second) {
+      for (int first = 0; first < second && !HasFailure(); ++first) {
+        run_with_pauses({first, second, third}, /*deletes_tombstones=*/true);
+        run_with_pauses({first, second, third}, /*deletes_tombstones=*/false);
+      }
+    }
+  }
+}
+
 // Jobs 4 and 5 belong to workers that were presumed dead, and still run beside the later jobs.
 TEST_F(FaultTest, ConcurrentJobsLoseNoConfirmedBackup) {
   std::set<std::pair<uint64_t, bool>> outcomes;
