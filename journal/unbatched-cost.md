@@ -19,7 +19,7 @@ Two traps in the measurement:
 
 - A loop that sleeps receives inside its wait, which is not counted as work. Idle nodes on the measured CPU suspended
   its polling, and so flattered it. They now wait on another CPU. `cpu_us` near `work_us` reveals such a run.
-- `perf` at 15 kHz adds half to a node's work in this VM. At 3 kHz it adds nothing measurable.
+- With `perf` attached at 15 kHz, a node's ratio was about half higher. At 3 kHz on the whole CPU it did not change.
 
 ## Profile
 
@@ -59,7 +59,32 @@ The wrong guess was that data misses are most of the gap, because they are the p
 
 ## Result
 
-**The target is missed.** Over 35 short rounds, a primary went from 1.87 to 1.70 times the minimal program, and a backup from 2.11 to between 1.81 and 1.93.
+**The target of 1.4 is missed in every role.** `447f453` with and without these changes, in 21 alternating rounds. The
+new side is a throwaway program with only the node daemon; the first table's third row includes any effect of that.
+
+| | Primary | Backup | Reader | Confirmer |
+| --- | --- | --- | --- | --- |
+| Minimal program, us | 80 | 30 | 28 | 16 |
+| Before, us | 163 | 74 | 53 | 32 |
+| After, us | 137 | 58 | 45 | 28 |
+| Ratio before, median (range) | 2.03 (1.38-3.02) | 2.30 (1.56-3.00) | 1.91 (1.59-2.67) | 2.20 (1.25-3.67) |
+| Ratio after | 1.74 (0.85-2.45) | 1.81 (1.34-2.51) | 1.59 (1.18-2.40) | 1.81 (1.62-2.82) |
+
+Two earlier runs gained less: 4% and 10% for a primary, and 20% and 13% for a backup. In this one, the old backup
+still exchanged pings in most rounds and the new one did not, although only a primary's acknowledgements replace them:
+the benchmark's node stops pinging 10 s after its last turn as a primary.
+
+| Cost elsewhere, alternating runs | Before | After |
+| --- | --- | --- |
+| `speed --scale 0.01`, eight runs: write at depth 1, mean, us | 303 (236-442) | 283 (218-350) |
+| Read at depth 1, p50, us | 122 (97-133) | 115 (91-152) |
+| Peak, thousands of IOPS | 65 (50-99) | 76 (36-109) |
+| Sequential writes, MB/s | 999 (869-1,456) | 964 (769-1,119) |
+| `storm --scale 0.05`: idle write p99, ms | 2.98, 2.07, 3.12 | 2.27, 3.41, 2.14 |
+| Storm write p99, ms | 3.76, 4.16, 2.66 | 2.31, 2.87, 2.52 |
+| An idle node, percent of a core | 0.74-0.88 | 0.74-0.77 |
+
+No difference exceeds the spread. Four of the six storms had a phase with 0.1 or more stolen cores.
 
 ## What is left
 
