@@ -68,6 +68,7 @@ struct EmulatedHosts::Group final : Exchange::Observer {
   Member measured;
   Member primary;
   LogPosition position;  // Committed.
+  Term replaced_term = 1;
   bool is_fenced = false;
   bool is_filled = false;
   uint64_t sequence = 0;
@@ -211,7 +212,7 @@ Mutation EmulatedHosts::make_write(Group& group, BlockRange blocks) {
 
 void EmulatedHosts::commit_operation(Group& group, Operation operation) {
   if (group.has_measured_primary()) {
-    send_client_request(group, CommitRequest{.replaced_term = kTerm - 1,
+    send_client_request(group, CommitRequest{.replaced_term = group.replaced_term,
                                              .attachment = kAttachment,
                                              .operation = std::move(operation)});
     return;
@@ -252,6 +253,13 @@ void EmulatedHosts::handle_client_reply(Group& group, const Message& message) {
   if (const auto* commit = std::get_if<CommitReply>(&message)) {
     group.position = commit->position;
   } else if (const auto* rejection = std::get_if<Rejection>(&message)) {
+    // The first election includes TLS handshakes, and can time out on a busy machine.
+    if (rejection->reason == Rejection::Reason::kNotPrimary && group.sequence == 0) {
+      group.replaced_term = rejection->term;
+      group.is_fenced = false;
+      finish_request(group);
+      return;
+    }
     record_failure(fmt::format("group_id={} rejected a request with reason={}", group.id,
                                static_cast<int>(rejection->reason)));
   } else if (const auto& read = std::get<ReadReply>(message);
