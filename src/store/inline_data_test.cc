@@ -194,6 +194,25 @@ TEST_F(InlineDataTest, RecordWithFourAdjacentGarbledSectorsIsReadable) {
   }
 }
 
+// Each of the two device writes at the ring's end can have a garbled sector.
+TEST_F(InlineDataTest, RecordAtTheEndOfTheRingSurvivesAGarbledSectorOnEachSide) {
+  const BlockRing& ring = geometry.journal;
+  persist_applied_entries();
+  while (ring.count_blocks_before_wrap(store->get_journal_sequence()) != 2) {
+    persist_applied_entries();
+  }
+  commit_with_slow_write_back(make_write({0, 2}, 2), 1h);
+  const SimulatedDisk::Image image = disk.get_image();
+  crash_store();
+  disk.restore_image(image);
+  overwrite_sector(ring.get_block(ring.block_count - 1), 0);
+  overwrite_sector(ring.get_block(0), 0);
+  ASSERT_TRUE(open_store());
+  ASSERT_EQ(get_damaged_position(), LogPosition{});
+  apply_tail();
+  EXPECT_TRUE(has_data({0, 2}, 2));
+}
+
 // Without older contents in any sector, the write may have been acknowledged.
 TEST_F(InlineDataTest, RecordWithAGarbledBlockIsDamage) {
   // Only the first block is as severe as the one block of an ordinary record.

@@ -163,7 +163,13 @@ void Journal::seal_batch() {
                                .value());
     return;
   }
-  const uint64_t end_position = open_batch_.position + block_count;
+  // Parity covers one garbled sector, and each device write can have one. So no record wraps.
+  const uint64_t remaining_count = ring_.count_blocks_before_wrap(open_batch_.position);
+  if (remaining_count < block_count && remaining_count + block_count <= ring_.block_count) {
+    open_batch_.padding_block_count = remaining_count;
+  }
+  const uint64_t end_position =
+      open_batch_.position + open_batch_.padding_block_count + block_count;
   open_batch_.end_position = end_position;
   if (open_batch_.is_inline) {
     checkpointer_.require_flush(end_position);
@@ -226,15 +232,21 @@ void Journal::write_record(Batch& batch) {
   const IoClass io_class = batch.slot_count == 0 ? IoClass::kMetadata : IoClass::kForeground;
   const std::vector<std::byte> inline_data = concatenate_data(batch.data_writes);
   std::vector<BlockWrite> writes;
-  const Buffer record = encode_journal_record(identity_, batch.position, durable_position_,
+  const uint64_t record_position = batch.position + batch.padding_block_count;
+  for (uint64_t position = batch.position; position < record_position; ++position) {
+    const auto block = static_cast<Slot>(ring_.get_block(position));
+    append_slot_writes({&block, 1},
+                       encode_journal_record(identity_, position, durable_position_, {}), writes);
+  }
+  const Buffer record = encode_journal_record(identity_, record_position, durable_position_,
                                               batch.payload, inline_data, batch.version);
-  for (uint64_t position = batch.position; position < batch.end_position;) {
+  for (uint64_t position = record_position; position < batch.end_position;) {
     const uint64_t count =
         std::min(batch.end_position - position, ring_.count_blocks_before_wrap(position));
     writes.push_back(
         {ring_.get_block(position),
          count,
-         {record.get_slice((position - batch.position) * kBlockSize, count * kBlockSize)}});
+         {record.get_slice((position - record_position) * kBlockSize, count * kBlockSize)}});
     position += count;
   }
   device_.write_scattered_blocks(std::move(writes), io_class,

@@ -56,6 +56,7 @@ class Journal {
     std::vector<Slot> released_slots;
     size_t pending_bytes = 0;
     uint64_t position = 0;
+    uint64_t padding_block_count = 0;  // Empty records, between `position` and the record.
     uint64_t end_position = 0;
     FormatVersion version = kOldestVersion;
     bool is_inline = false;
