@@ -71,6 +71,10 @@ A lone 8 KiB write has P = 4 in the same 12 KiB as before, in place of four of t
 The simulated disk now garbles a sector in half of its power losses. The store's model test then showed the same fault in ordinary records: a payload of over four pieces has no second copy, so one
 garbled sector gave every replica of the store an unknown damaged position. Those records get parity too.
 
+**A record at the end of the ring** was two device writes. `faults.power_losses --garble` garbles a sector of each write, and in one of 56 power losses, with a destroyed host, three saved blocks under two unacknowledged writes
+gave `EIO`. The disks were not kept, so that cause is inferred; a unit test reproduces it. Empty records now pad the ring's end. They are written beside the record, and replay like any others. Every other record is one buffer in one request, unless it
+exceeds half of the ring. The kernel may still split a request above the device's maximum transfer size, and two garbled sectors in it can count as a device fault.
+
 | Rejected | Because |
 | --- | --- |
 | Call a garbled last record torn | It drops an acknowledged write whose sector has rotted. |
