@@ -207,7 +207,9 @@ TEST_F(SkippedDoubtfulWriteTest, OtherBlocksAreServedWhileTheHolderIsSilentOrLos
   expect_only_first_write_unavailable(Reason::kCorrupt);
 }
 
-TEST_F(SkippedDoubtfulWriteTest, OverwriteOfTheLostBlocksReleasesTheirPreviousVersions) {
+using FinalizedSkippedWriteTest = AtClusterVersion<kNewestVersion, SkippedDoubtfulWriteTest>;
+
+TEST_F(FinalizedSkippedWriteTest, OverwriteOfTheLostBlocksReleasesTheirPreviousVersions) {
   corrupt_write(1, 2);
   corrupt_write(2, 2);
   ASSERT_NO_FATAL_FAILURE(commit_substitute_and_exchange_holders());
