@@ -84,6 +84,9 @@ Only the last was built.
 A reservation was not modelled together with a damaged tail, a change of the spare, or both an old disk and a replacement. The
 conditions of P1 on the membership, and the flag of P2, have no switch, and rest on the argument above.
 
+P3, P4 and P5 each have a seeded bug, which a directed test catches. That of P4 survived the first tests, because the spare's seal
+also raises the term, so its test has no spare. 100 simulator seeds with stalls and power losses caught none of the three.
+
 ## Results
 
 A simulated storm: 12 nodes, 2,880 groups, 30,000 writes a second, and devices like those of `fiora`. One node pauses for good
@@ -104,3 +107,12 @@ for 250 ms, among 78,000 writes. The runs alternated on 12 reserved cores of an 
 | With it | 18, 8, 45 | 0, 0, 0 | 0, 0, 1 | 13, 11, 21 |
 
 Most of the others were stalls of the gateway's process, so the totals overlap.
+
+Two full-size runs of `storm` with both changes had 1 late write among 3.6 million, against 201 before. A third had stolen time, and is not counted.
+
+## What remains
+
+- False takeovers are not fewer: 226 and 232 in those idle phases, against 185 and 99. They made no write late, so the detection
+  time of 3.5 ms is unchanged.
+- An election in a joint configuration waits for two devices, and nothing is hedged until the final one has committed.
+- `failover` was not measured with this change.

@@ -432,7 +432,8 @@ UNIT_TESTS: dict[str, UnitTest] = {
     "restart_ignores_reserved_term": UnitTest(
         "replication_test", "ReservedTermWithoutSpareTest.TermThatNoDeviceHasStoredIsNotReused"),
     "reservation_ends_with_one_answer": UnitTest(
-        "replication_test", "ReservedTermWithoutSpareTest.TermThatNoDeviceHasStoredIsNotReused"),
+        "replication_test",
+        "ReservedTermWithoutSpareTest.AnswerOfTheOldPrimaryAloneDoesNotEndTheReservation"),
     "hedge_floor_ignores_reserved_term": UnitTest(
         "replication_test", "*.MemberDoesNotFollowTheOldPrimaryWithoutTheWitnessAndTheSpare/*"),
     "restart_probe_keeps_receipts": UnitTest(

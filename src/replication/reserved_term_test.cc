@@ -123,6 +123,19 @@ TEST_F(ReservedTermTest, VoterThatHasMissedItsReservedTermsWaitsForItsDevice) {
 // No seal raises the term in such a group.
 using ReservedTermWithoutSpareTest = AtClusterVersion<kNewestVersion, GroupFixture>;
 
+TEST_F(ReservedTermWithoutSpareTest, AnswerOfTheOldPrimaryAloneDoesNotEndTheReservation) {
+  isolated_ids = {1};
+  get_member(3).get_disk().set_hanging(true);
+  send_operation(2, Barrier{}, get_status(1).term);
+  world.run_for(10ms);
+  ASSERT_TRUE(get_status(2).is_primary);
+  discard_pending_writes(3);
+  isolated_ids = {2};
+  get_member(3).restart();
+  EXPECT_FALSE(write_block(1, 0, 1));
+  EXPECT_TRUE(elect_primary(1));
+}
+
 TEST_F(ReservedTermWithoutSpareTest, TermThatNoDeviceHasStoredIsNotReused) {
   isolated_ids = {1};
   get_member(2).get_disk().set_hanging(true);
