@@ -190,7 +190,8 @@ def test_fenced_guest_never_writes_to_a_later_attachment(
     cluster.run_command("volume", "detach", "disk", "--force")
     assert "--forget-clients" in cluster.run_command(
         "volume", "attach", "disk", "--gateway", "gateway-0").stderr
-    cluster.write_export("disk", b"n" * (32 * MIB))
+    export = cluster.query_json("volume", "show", "disk")["nbd_export"]
+    cluster.write_export(export, b"n" * (32 * MIB))
 
     cluster.kill_processes("gateway-0")
     cluster.start_process("gateway-0")
@@ -203,7 +204,7 @@ def test_fenced_guest_never_writes_to_a_later_attachment(
     successor = start_guest()
     assert successor.run_command("head -c 4 /dev/vda") == "nnnn"
     assert guest.execute_monitor_command("query-status")["running"]
-    cluster.assert_contents("disk", b"n" * (32 * MIB))
+    cluster.assert_contents(export, b"n" * (32 * MIB))
 
 
 def test_write_waits_on_a_full_cluster(cluster: Cluster, start_guest: StartGuest) -> None:
