@@ -143,7 +143,10 @@ def test_clone_serves_io_during_its_copy_which_survives_a_crash_of_everything(ma
                 handle.pwrite(b"\x01" * MIB, next(offsets))
                 return False
             return True
-        offsets = iter(range(0, 128 * MIB, MIB))
+        # The copy advances meanwhile, so only the end of the fill waits for `status`.
+        for offset in range(0, 88 * MIB, 8 * MIB):
+            handle.pwrite(b"\x01" * (8 * MIB), offset)
+        offsets = iter(range(88 * MIB, 128 * MIB, MIB))
         wait_until(fill_ballast, "the nodes are 80% full")
     restart_with_node_settings()
     cluster.run_command("volume", "attach", "clone", "--gateway", "gateway-0")
