@@ -26,6 +26,7 @@ Json convert_process(const ClusterProcess& process) {
           {"pid", convert_optional(process.pid)},
           {"data_directory", convert_optional(process.data_directory)},
           {"nbd_socket", convert_optional(process.nbd_socket)},
+          {"vhost_user_directory", convert_optional(process.vhost_user_directory)},
           {"log_file", process.log_file}};
 }
 

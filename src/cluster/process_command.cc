@@ -3,6 +3,7 @@
 #include <fmt/ostream.h>
 #include <toml++/toml.h>
 
+#include "cluster/program_paths.h"
 #include "config/setting_table.h"
 #include "posix/files.h"
 #include "tls/credential_files.h"
@@ -46,7 +47,6 @@ toml::table make_daemon_config(const ClusterLayout& layout, ProcessId id) {
   table.insert("data_directory", layout.get_data_directory(id).string());
   if (id.role == ProcessRole::kGateway) {
     table.insert("nbd_socket", layout.get_nbd_socket_path(id).string());
-    table.insert("vhost_user_directory", layout.get_vhost_user_directory(id).string());
     return table;
   }
   table.insert("listen", layout.get_address(id));
@@ -110,6 +110,10 @@ Result<std::vector<std::string>> prepare_command(const ClusterLayout& layout, Pr
   const std::filesystem::path config_path = layout.get_config_path(id);
   std::vector<std::string> command = {layout.get_program_path(), id.get_role_name(), "--config",
                                       config_path};
+  // Release 0.2.1 refuses this setting, so the file omits it.
+  if (id.role == ProcessRole::kGateway && layout.get_program_path() == get_main_program_path()) {
+    command.push_back("--vhost-user-directory=" + layout.get_vhost_user_directory(id).string());
+  }
   for (const auto& [key, value] : get_overrides(layout.get_manifest(), id.role)) {
     command.push_back(fmt::format("{}={}", get_flag_name(key), value));
   }

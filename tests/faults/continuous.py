@@ -5,7 +5,6 @@ Usage: python3 -m faults.continuous DIRECTORY --duration SECONDS --seed SEED
 
 import argparse
 import sys
-import tomllib
 from pathlib import Path
 from typing import Collection
 
@@ -37,8 +36,8 @@ def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int,
     recorder = make_recorder(cluster, history_path, seed, workload)
     if uses_vhost_user:
         for name in recorder.sockets:
-            settings = tomllib.loads((cluster.directory / f"config/{name}.toml").read_text())
-            recorder.vhost_user_directories[name] = settings["vhost_user_directory"]
+            process = cluster.get_processes()[name]
+            recorder.vhost_user_directories[name] = process["vhost_user_directory"]
     injector = OperationInjector(cluster, recorder, seed)
     faults = injector.list_faults() if "faults" in kinds else []
     if "operations" in kinds:
