@@ -23,7 +23,7 @@ set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "steadydisk maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "replicated block store for virtual machine disks")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
-    "It keeps three copies of each volume, exports volumes over NBD, and takes
+    "It keeps three copies of each volume, exports volumes over NBD and vhost-user, and takes
 crash-consistent snapshots.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
