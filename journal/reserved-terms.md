@@ -116,3 +116,8 @@ Two full-size runs of `storm` with both changes had 1 late write among 3.6 milli
   time of 3.5 ms is unchanged.
 - An election in a joint configuration waits for two devices, and nothing is hedged until the final one has committed.
 - `failover` was not measured with this change.
+
+## Reading of the code
+
+An independent reader (a model) found that a voter reported its stored promise between P4 and its next promise, which is below the term that P4 had just learned. It now reports the
+highest term of its answers. No test reaches that interval with a second restart.

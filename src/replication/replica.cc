@@ -309,8 +309,8 @@ void Replica::handle_message(ChannelId channel, const RestartQuery& query) {
   RestartReply reply{
       .header = context_.make_header(sender.id),
       .nonce = query.nonce,
-      .promised_term = std::max(metadata.promised_term,
-                                restart_check_ ? restart_check_->get_reserved_term() : 0),
+      .promised_term =
+          std::max(metadata.promised_term, restart_check_ ? restart_check_->get_highest_term() : 0),
       .is_primary = primary_ != nullptr,
       .can_vote = may_participate(),
       .is_rolled_back = metadata.restart && metadata.restart->is_rolled_back,

@@ -31,9 +31,6 @@ class RestartCheck {
   std::optional<LogPosition> get_vote_floor() const { return decision_.floors.vote_floor; }
   bool needs_rollback_record() const { return decision_.needs_rollback_record; }
   LogPosition find_reported_floor() const;
-  // The highest term that the member may have promised only in memory. Zero once the answers cover
-  // it.
-  Term get_reserved_term() const { return reserved_term_; }
   // The member must promise it before it votes or acknowledges.
   Term get_highest_term() const { return std::max(answers_.highest_term, reserved_term_); }
   // As in RestartReply.
@@ -60,6 +57,8 @@ class RestartCheck {
   bool is_rollback_recorded_ = false;
   bool awaits_rollback_record_ = false;  // As of the last decision.
   Term minimum_term_ = 0;                // What the second round makes the voters promise.
+  // The highest term that the member may have promised only in memory. Zero once the answers cover
+  // it.
   Term reserved_term_ = context_.promises.get_reserved_term();
   // One of them has made each promise that the member may have forgotten.
   const std::vector<Member> witnesses_ = context_.list_other_voters();
