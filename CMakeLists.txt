@@ -34,6 +34,9 @@ include(cmake/precompiled_headers.cmake)
 add_subdirectory(src)
 add_subdirectory(packaging)
 
+# The system tests build it for their guests. This target gives clang-tidy its flags.
+add_library(disk_verifier OBJECT EXCLUDE_FROM_ALL tests/support/disk_verifier.cc)
+
 # glibc's allocator is slower, and maps each large buffer afresh. See journal/data-path.md.
 if(USE_TCMALLOC)
   target_link_libraries(steadydisk PRIVATE tcmalloc_minimal)
