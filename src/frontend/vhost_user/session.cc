@@ -82,6 +82,7 @@ Result<> Session::process_message(Message& message) {
     update_alarm();
   }
   const MessageType type = message.header.type;
+  is_starting_ |= queues_.empty() && (type == kGetInflightRegion || type == kSetInflightRegion);
   return handle_message(message).map_error([type](const Error& error) {
     return Error{error.code,
                  fmt::format("message_type={}: {}", static_cast<uint32_t>(type), error.message)};
@@ -217,6 +218,7 @@ Result<> Session::update_queues(std::optional<uint32_t> changed_index) {
 }
 
 Result<> Session::start_queue(uint32_t index, const QueueSettings& settings) {
+  is_starting_ = false;
   queues_.try_emplace(index, *queue_context_, settings)
       .first->second.set_halted(!halt_cause_.empty());
   if (queues_.size() == 1) {
@@ -290,7 +292,7 @@ void Session::close_connection(const Error& error) {
     context_.connection_warning.log_warning(
         context_.loop.get_time(),
         fmt::format("vhost-user export={}: closing a connection: {}", export_name_, error.message));
-  } else if (export_) {
+  } else if (export_ && !is_starting_) {
     export_->record_clean_end();
   }
   std::exchange(on_finished_, nullptr)();

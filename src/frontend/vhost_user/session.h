@@ -58,6 +58,8 @@ class Session {
   std::optional<uint64_t> reported_size_;
   bool has_owner_ = false;
   bool has_started_queue_ = false;
+  // QEMU closes the connection and reconnects if a start fails, which a guest can provoke.
+  bool is_starting_ = false;
   bool is_silent_ = false;
   std::string halt_cause_;  // Empty unless the queues are halted.
   ThrottledWarning warning_;

@@ -117,6 +117,18 @@ TEST_F(SessionTest, ClientsOwnCloseIsCleanAlsoDuringAStop) {
   EXPECT_EQ(volume.get_handle_count(), 0U);
 }
 
+TEST_F(SessionTest, CloseDuringAStartIsUnclean) {
+  ASSERT_TRUE(client->stop_queues());
+  ASSERT_TRUE(
+      send_message(client->get_socket(), kGetInflightRegion, 0,
+                   get_object_bytes(InflightDescription{.queue_count = 1, .queue_size = 16})));
+  run_loop();
+  client->close_socket();
+  run_loop();
+  EXPECT_EQ(volume.clean_end_count, 0);
+  EXPECT_EQ(volume.get_handle_count(), 0U);
+}
+
 TEST_F(SessionTest, AnnouncesASizeThatTheClientMayNotKnow) {
   const auto take_announced_size = [&]() -> uint64_t {
     return client->take_config_change() ? client->read_config()->capacity * kSectorSize : 0;
