@@ -52,3 +52,33 @@ request as a delayed duplicate. Each connection has its own directory digest and
 
 **Tests.** Half of the simulator's seeds give gateways one or three `SimulatedThread`s, which delay callbacks, stall for up to 20 ms, and
 switch offloading in every window. `TlsTest.NetworkThreadsCarryBothDirectionsInOrderAndReportCloses` runs real threads, also under ThreadSanitizer.
+
+## Measurements
+
+One disk, with the setup of [striping.md](striping.md): clang -O1, a busy machine, and three alternating runs of fio without verification.
+
+| | No thread | Two threads |
+| --- | --- | --- |
+| 8 KiB, half writes, depth 192, IOPS | 60,400; 71,800; 89,100 | 87,300; 91,100; 128,600 |
+| 8 KiB writes at depth 1, p50, us | 234; 216; 156 | 214; 214; 179 |
+| 1 MiB reads at depth 8, a second | 1,182; 1,165; 1,538 | 1,924; 1,453; 1,437 |
+
+Full scenarios with the release build of `eb11df27` on 32 cores, alternating `network_threads`. Every read was correct. The host took CPU
+time from the run in parentheses.
+
+| | No thread | Two threads | Target |
+| --- | --- | --- | --- |
+| `storm`, idle write p99, ms | 2.04; 1.67; 1.71 | 1.63; (4.03); 1.91 | |
+| `storm`, write p99, ms | 2.52; 1.73; 2.18 | 2.06; (6.00); 2.41 | No worse |
+| `storm`, late writes per million | 309; 0; 0 | 22; (684); 47 | No worse |
+| `storm`, CPU seconds of the machine, one run | 1,725 | 1,999 | |
+| `burst`, write p50 / p99, ms, one run | 11.4 / 571 | 3.3 / 261 | p99 of 3 |
+| `hot`, its write p99, s, one run | 25.7 | 11.1 | 0.003 |
+
+The threads add 27 to 44% on one disk, against a limit of 100% and a target of 200%. `burst` and `hot` still queue, and miss their targets by far.
+The `storm` ranges overlap, so these runs show neither that it is worse nor that it is not. Its CPU time suggests that its gateways
+offload at times, and that their threads then poll.
+
+Not measured: a direct comparison with 0.2.1, one gateway with many disks, other thread counts and thresholds, and a profile with threads.
+The next step is the same relay for the NBD socket, which is over half of what the first profile leaves on the main thread. Its
+`peek_input` and `is_closed_by_peer` order an old connection's writes, and must stay synchronous.

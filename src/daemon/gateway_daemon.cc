@@ -112,7 +112,7 @@ void restart_watchdog(Timer& timer) {
 
 }  // namespace
 
-// The main thread saturates before a third network thread does. See journal/gateway-threads.md.
+// The offloaded work about equals what the main thread keeps. See journal/gateway-threads.md.
 uint64_t get_default_network_thread_count() {
   cpu_set_t cpus{};
   sched_getaffinity(0, sizeof(cpus), &cpus);
