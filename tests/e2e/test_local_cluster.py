@@ -151,6 +151,8 @@ def test_daemon_exits_cleanly_on_sigterm(cluster, name):
     cluster.kill_processes(name)
     role = name.partition("-")[0]
     command = [BINARY, role, "--config", cluster.directory / f"config/{name}.toml"]
+    if vhost_user_directory := cluster.get_processes()[name]["vhost_user_directory"]:
+        command += ["--vhost-user-directory", vhost_user_directory]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as daemon:
         try:
             assert f"starting {role} {name}" in daemon.stderr.readline()
