@@ -30,3 +30,39 @@ copying and encryption. The shares of the three were not measured apart. A lower
 
 **Racks.** With three racks left, each spare shares a voter's rack and [cannot pair with that voter](bug-write-secured-in-one-rack.md). Beside the slow node, one stall of the third voter then made a write wait for the slow device.
 Such a spare now goes to the slow voter's rack. In the simulator, with inline writes, that alone cut the writes above 3 ms from 54, 73 and 72 to 26, 52 and 27, of 150,000 in each seed. The write of 62 ms waited for a handoff, whose reason we did not find.
+
+## Against 0.2.1, at `39babf7`
+
+Three alternating runs each at full size with TLS, on an idle 32-core machine, under this release's load generator. Every byte read was right.
+Runs in brackets lost over 0.1 cores in a phase, and do not count.
+
+| `storm` | 0.2.1 | Now | Target |
+| --- | --- | --- | --- |
+| Idle write p50, ms | 1.09, 1.07, [68] | 0.74, 0.71, [0.86] | |
+| Idle write p99, ms | 1.85, 1.89, [33,270] | 1.68, 1.47, [2.35] | |
+| Storm write p99, ms | 2.38, 2.01, [13,770] | **1.97, 1.95**, [3.14] | 0.7 times 0.2.1's; it is 0.89 |
+| Storm p99 / idle | 1.29, 1.06 | **1.17, 1.33**, [1.33] | 1.15 |
+| Rebuild p99 / idle | 1.94, 1.27 | **1.50, 1.65**, [1.59] | 1.25 |
+| Read p99 / idle | 1.21, 1.01 | 1.01, **1.26**, [1.16] | 1.25 |
+| Worst second / idle p99 | 3.50, 1.62 | 2.04, 1.92, [2.23] | 2.5 |
+| Storm p99.99, ms | 14.5, 7.2 | **5.3, 6.5**, [8.8] | 5 |
+| Late writes per million, idle | 174, 7.8 | 0, 0, [28] | 1, over six runs |
+| Late writes per million, storm | 411, 64 | 0, **4.4**, [49] | 1, over six runs |
+| Rebuild, s | 8.2, 7.7 | 9.2, 8.5, [11.5] | 15 |
+| Rebuild, MB/s per survivor | 33.3, 35.7 | **29.8, 32.3**, [23.7] | 35 |
+| Busy cores of the machine, idle phase | 19.8, 19.8 | 22.2, 22.6, [23.9] | |
+
+The four late writes of the second run had the cause `lost_connection`, which we have not traced.
+
+| With a second failure | 0.2.1 | Now | Target |
+| --- | --- | --- | --- |
+| Storm write p99, ms | 3.06, 2.90, [5.45] | 5.77, 3.43, 7.67 | |
+| Storm p99 / idle | 1.46, 1.58, [2.57] | **3.47**, 2.31, **3.80** | 3 |
+| Rebuild p99 / idle | 1.72, 2.11, [2.90] | **3.93**, 2.86, **4.64** | 3 |
+| Longest write, ms | 25.7, 23.4, [27.9] | **39.2, 20.3, 266** | 20 |
+| Late writes, of 900,000 | 301, 217, [905] | 1,272, 40, 5,993 | |
+| Rebuild, s | 15.8, 13.8, [20.6] | 21.5, 17.4, 22.0 | |
+
+**A second failure is now worse than in 0.2.1.** In the two bad runs, the late writes waited for a primary's thread, or in a volume's queue. The same load takes 2 to 3 more cores, which leaves the
+survivors less idle time. Inline writes are a likely cause, since they write 1.7 times the device bytes, but no run has isolated them, and one run before them was as bad.
+Two changes are untested: counting the steps of single-copy groups against the ordinary rebuild floor, so that the two floors do not add up, and slowing snapshots while a late node's voters are replaced.
