@@ -29,5 +29,5 @@ A link has one outstanding token. A new one for each request would let frequent 
 
 ## Cost and limits
 
-A refusal because of an unreported fault takes 4 s, and more in a large cluster. A probe opens a connection that then stays open, as the stop itself would. Below cluster version 4, moves and evictions start 2 s later, and a device
-that has just hung still counts. A move checks only links between nodes. `status` sends no probe. Nothing covers a link that breaks after its probe.
+A refusal because of an unreported fault takes 4 s, and more in a large cluster. A probe opens a connection that then stays open, as the stop itself would. Below cluster version 4, moves start 2 s later. The other decisions wait 4.6 s, the time in which a node reports
+an idle device as hung: with 2 s, `node ok-to-stop` counted such a device. That report is from reads, so a device that stalls only writes still counts there. A move checks only links between nodes. `status` sends no probe. Nothing covers a link that breaks after its probe.

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kResendInterval = 500ms;
 // A gateway repeats one LinkReport for 500 ms.
 constexpr Duration kMaxReportAge = 600ms;
+// From the hang of an idle device until its node has set `is_device_unreadable`.
+constexpr Duration kMaxHangDetectionDelay = 4s;
 constexpr uint64_t kMinToken = uint64_t{1} << 62;
 
 // A clone reads through the groups of its origin.
@@ -33,6 +35,11 @@ std::vector<const GatewayState*> list_running_gateways(const LeaderContext& cont
     }
   }
   return gateways;
+}
+
+bool is_device_confirmed_by_report(const NodeState& node, Instant start_time) {
+  return node.presence.last_message_time >= start_time + kMaxHangDetectionDelay + kMaxReportAge &&
+         !node.statistics.is_device_unreadable();
 }
 
 }  // namespace
@@ -73,7 +80,9 @@ std::optional<std::string> LinkChecker::find_unconfirmed_link(
   const auto check_pair = [&](NodeId first_id, NodeId second_id) {
     std::optional<std::string> cause;
     for (const auto& [peer_id, id] : {std::pair(first_id, second_id), {second_id, first_id}}) {
-      if (!confirm_link(group, peer_id, id, start_time)) {
+      if (!confirm_link(group, peer_id, id, start_time) ||
+          !(supports_probes() ||
+            is_device_confirmed_by_report(context_.state.get_node(peer_id), start_time))) {
         cause = fmt::format("node {} cannot reach {}, or cannot write to its device",
                             get_name(peer_id), get_name(id));
       }
@@ -140,7 +149,8 @@ Duration LinkChecker::get_report_delay() const {
 
 // A gateway that has just lost the manager must time out before its relayed reports count.
 Duration LinkChecker::get_timeout() const {
-  return get_report_delay() + context_.options.gateway_timeout;
+  const Duration device_delay = supports_probes() ? 0s : kMaxHangDetectionDelay + kMaxReportAge;
+  return std::max(get_report_delay(), device_delay) + context_.options.gateway_timeout;
 }
 
 void LinkChecker::send_requests() {

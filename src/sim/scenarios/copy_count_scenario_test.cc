@@ -157,6 +157,18 @@ TEST_F(CopyCountTest, StopIsRefusedIfAnotherDeviceHasJustHung) {
   EXPECT_FALSE(is_stop_allowed(*voters[1]));
 }
 
+class UnfinalizedCopyCountTest : public CopyCountTest {
+ protected:
+  UnfinalizedCopyCountTest() { select_cluster_version(kPreviousVersion); }
+};
+
+TEST_F(UnfinalizedCopyCountTest, StopIsRefusedIfAnotherDeviceHasJustHung) {
+  const std::vector<NodeHost*> voters = list_voters();
+  ASSERT_TRUE(is_stop_allowed(*voters[1]));
+  voters[2]->get_disk().set_hanging(true);
+  EXPECT_FALSE(is_stop_allowed(*voters[1]));
+}
+
 // The drain of voters[2] has one possible target.
 class MoveTargetTest : public CopyCountTest {
  protected:
