@@ -1,5 +1,6 @@
 #include "deploy/deployment.h"
 
+#include <absl/strings/match.h>
 #include <fmt/ostream.h>
 #include <toml++/toml.h>
 
@@ -178,7 +179,7 @@ bool is_node_config(const fs::path& path) {
 }
 
 // One machine under two host labels could hold two copies of a group, and two nodes of one host
-// cannot share a device or a port.
+// cannot share a device or a port. The outage of a rack takes all nodes of its hosts.
 Result<> check_other_nodes(const fs::path& directory, const NodeDescription& node) {
   std::error_code error;
   for (const auto& entry : fs::recursive_directory_iterator(directory / "hosts", error)) {
@@ -190,7 +191,8 @@ Result<> check_other_nodes(const fs::path& directory, const NodeDescription& nod
       const toml::table config = toml::parse_file(path.string());
       const std::string host = config["host"].value_or(node.host);
       const std::string address = config["listen"].value_or("");
-      if (host != node.host && tls::get_host(address) == node.address) {
+      if (host != node.host &&
+          absl::EqualsIgnoreCase(std::string(tls::get_host(address)), node.address)) {
         return make_error(ErrorCode::kInvalidArgument,
                           "address {} belongs to host '{}' in {}: pass --host {}", node.address,
                           host, path.string(), host);
@@ -205,6 +207,13 @@ Result<> check_other_nodes(const fs::path& directory, const NodeDescription& nod
         return make_error(ErrorCode::kAlreadyExists,
                           "address {} is already in {}: pass another --port", address,
                           path.string());
+      }
+      if (const std::string rack = config["rack"].value_or("");
+          host == node.host && rack != node.rack) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "the nodes of host '{}' are in one rack: {} has rack={:?}, but --rack is {:?}", host,
+            path.string(), rack, node.rack);
       }
     } catch (const toml::parse_error& parse_error) {
       return make_error(ErrorCode::kInvalidArgument, "cannot parse {}: {}", path.string(),
@@ -234,6 +243,10 @@ Result<> check_node(const fs::path& directory, const NodeDescription& node) {
   if (!node.device.starts_with('/')) {
     return make_error(ErrorCode::kInvalidArgument,
                       "device {:?} must be an absolute path on the node's host", node.device);
+  }
+  if (absl::StrContains(node.device, ",/")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "device {:?} is a list: repeat --device for each path", node.device);
   }
   return check_name("name", node.name)
       .and_then([&] { return node.rack.empty() ? Result<>() : check_name("rack", node.rack); })

@@ -267,10 +267,14 @@ def test_init_and_join_refuse_bad_input(tmp_path):
     assert_failure(run_failing(*join_third, "/dev/third"), "node-first.toml", "--port")
     for devices, port, cause in ((["/dev/x", "/dev//x"], 7103, "given twice"),
                                  (["/dev/x", "/dev/other"], 7103, "node-second"),
+                                 (["/dev/x", "/dev/y,/dev/z"], 7103, "repeat --device"),
                                  (["/dev/x", "/dev/y"], 7100, "--port"),
                                  (["/dev/x", "/dev/y"], 65535, "--port")):
         assert_failure(run_failing(*join_third, devices[0], "--device", devices[1], "--port", port),
                        cause)
+    assert_failure(run_failing(*join_third, "/dev/x", "--port", 7103, "--rack", "r1"), "one rack")
+    assert_failure(run_failing("join", "node", deployment, "third", "--host", "B", "--port", 7103,
+                               "--device", "/dev/x"), "pass --host b")
     assert list(deployment.rglob("node-third*")) == []
 
 

@@ -58,6 +58,23 @@ void add_shared_address_causes(proto::ClusterStatus& status) {
   }
 }
 
+// The outage of that host's real rack may then take two copies.
+void add_split_host_cause(proto::ClusterStatus& status) {
+  std::map<std::string_view, std::string_view> racks_by_host;
+  std::set<std::string> hosts;
+  for (const proto::NodeInfo& node : status.nodes()) {
+    if (node.state() == "up" &&
+        racks_by_host.emplace(node.host(), node.rack()).first->second != node.rack()) {
+      hosts.insert(node.host());
+    }
+  }
+  if (!hosts.empty()) {
+    status.add_causes(
+        fmt::format("the hosts {} have several rack labels; give each host's nodes one `rack`",
+                    format_name_list({hosts.begin(), hosts.end()})));
+  }
+}
+
 void add_certificate_cause(proto::ClusterStatus& status, int64_t unix_seconds) {
   std::vector<std::string> names;
   const auto check_expiry = [&](const char* role, const std::string& name, const auto& info) {
@@ -143,6 +160,7 @@ bool add_risk_causes(proto::ClusterStatus& status, int64_t unix_seconds,
   add_control_host_causes(status);
   const bool is_degraded = status.causes_size() > first_index;
   add_shared_address_causes(status);
+  add_split_host_cause(status);
   using Statistics = proto::NodeStatistics;
   add_rebuild_space_cause(status, "capacity", &Statistics::used_bytes, &Statistics::capacity_bytes,
                           status.rebuild_remaining_bytes());

@@ -24,6 +24,18 @@ TEST(RedundancyRisksTest, TwoHostLabelsMayShareOnlyALoopbackAddress) {
   EXPECT_THAT(list_causes("b", "127.0.0.1"), testing::IsEmpty());
 }
 
+TEST(RedundancyRisksTest, NodesOfOneHostNeedOneRack) {
+  proto::ClusterStatus status;
+  for (const char* rack : {"r1", ""}) {
+    proto::NodeInfo& node = *status.add_nodes();
+    node.set_state("up");
+    node.set_host("a");
+    node.set_rack(rack);
+  }
+  add_risk_causes(status, 0);
+  EXPECT_THAT(status.causes(), testing::ElementsAre(testing::HasSubstr("nodes one `rack`")));
+}
+
 // Each node is half full, and is its own host.
 proto::ClusterStatus assess_space(
     const std::vector<std::pair<uint64_t, std::string>>& capacities_and_racks) {
