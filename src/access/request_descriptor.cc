@@ -214,6 +214,15 @@ RequestDescriptor describe_request(const Request& request) {
           .allow_tenants()
           .add_subject(Scope::kVolume, Access::kName, request.list_late_writes().volume());
       break;
+    case Request::kListLateReads:
+      builder.require_role(RequiredRole::kReadOnly)
+          .allow_tenants()
+          .add_subject(Scope::kVolume, Access::kName, request.list_late_reads().volume());
+      break;
+    case Request::kListVolumeCounters:
+      builder.add_listing(request.list_volume_counters().volume(),
+                          request.list_volume_counters().page());
+      break;
     case Request::kListTenants:
     case Request::kGetCatalogClock:
       builder.require_role(RequiredRole::kReadOnly).allow_tenants();

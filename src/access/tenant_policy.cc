@@ -40,6 +40,8 @@ void restrict_listing(const std::string& tenant, proto::AdminRequest& request) {
     request.mutable_list_volumes()->mutable_page()->set_tenant(tenant);
   } else if (request.has_list_snapshots()) {
     request.mutable_list_snapshots()->mutable_page()->set_tenant(tenant);
+  } else if (request.has_list_volume_counters()) {
+    request.mutable_list_volume_counters()->mutable_page()->set_tenant(tenant);
   } else if (request.has_list_tenants()) {
     request.mutable_list_tenants()->set_name(tenant);
   }

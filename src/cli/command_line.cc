@@ -13,7 +13,7 @@
 #include "base/version.h"
 #include "cli/catalog_commands.h"
 #include "cli/command.h"
-#include "cli/late_writes_command.h"
+#include "cli/late_requests_command.h"
 #include "cli/tenant_commands.h"
 #include "cli/upgrade_commands.h"
 #include "cluster/program_paths.h"
@@ -115,7 +115,7 @@ int run_command_line(int argc, char** argv,
   add_cluster_commands(app, context);
   CLI::App& volume_group = add_command_group(app, "volume", "Manage volumes");
   add_volume_commands(volume_group, context);
-  add_late_writes_command(volume_group, context);
+  add_late_request_commands(volume_group, context);
   add_salvage_command(volume_group, context);
   add_snapshot_commands(app, context);
   add_tenant_commands(app, context);

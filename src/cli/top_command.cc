@@ -2,12 +2,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <thread>
 
 #include "base/time.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "control/request_counters.h"
 
 namespace steadydisk {
 namespace {
@@ -18,6 +20,7 @@ struct TopArguments {
   int interval_seconds = 2;
   uint32_t frame_count = 0;
   size_t row_count = 10;
+  std::vector<std::string> volume_names;
 };
 
 // The requests of one stage between two reports of a daemon.
@@ -82,8 +85,8 @@ Json keep_highest(std::vector<Json> rows, const char* key, size_t row_count) {
   return rows;
 }
 
-Json make_frame(const proto::ClusterStatus& earlier, const proto::ClusterStatus& status,
-                double seconds, size_t row_count) {
+Json make_cluster_frame(const proto::ClusterStatus& earlier, const proto::ClusterStatus& status,
+                        double seconds, size_t row_count) {
   std::vector<Json> gateways;
   std::vector<Json> volumes;
   const auto get_gateway_interval = index_intervals(earlier.gateways());
@@ -105,8 +108,10 @@ Json make_frame(const proto::ClusterStatus& earlier, const proto::ClusterStatus&
       volumes.push_back({{"volume", volume.name()},
                          {"gateway", gateway.name()},
                          {"read_iops", volume.read_count()},
+                         {"read_kib_per_second", volume.read_bytes() >> 10},
                          {"read_mean_us", volume.read_mean_us()},
                          {"write_iops", volume.write_count()},
+                         {"write_kib_per_second", volume.written_bytes() >> 10},
                          {"write_mean_us", volume.write_mean_us()},
                          {"max_us", std::max(volume.read_max_us(), volume.write_max_us())}});
     }
@@ -129,6 +134,59 @@ Json make_frame(const proto::ClusterStatus& earlier, const proto::ClusterStatus&
           {"nodes", keep_highest(nodes, "device_mean_us", row_count)}};
 }
 
+void add_rates(Json& row, const std::string& operation, const proto::RequestCounters& earlier,
+               const proto::RequestCounters& later, double seconds) {
+  // A new leader counts from zero.
+  const bool is_reset = later.request_count() < earlier.request_count() ||
+                        later.transferred_bytes() < earlier.transferred_bytes() ||
+                        later.latency_sum_us() < earlier.latency_sum_us() ||
+                        later.late_count() < earlier.late_count();
+  const proto::RequestCounters& base =
+      is_reset ? proto::RequestCounters::default_instance() : earlier;
+  const RequestCounters increase{later.request_count() - base.request_count(),
+                                 later.transferred_bytes() - base.transferred_bytes(),
+                                 later.latency_sum_us() - base.latency_sum_us(),
+                                 later.late_count() - base.late_count()};
+  row[operation + "_iops"] = std::llround(static_cast<double>(increase.request_count) / seconds);
+  row[operation + "_kib_per_second"] =
+      std::llround(static_cast<double>(increase.transferred_bytes) / 1024 / seconds);
+  row[operation + "_mean_us"] = increase.get_mean_us();
+  row["late_" + operation + "s"] = increase.late_count;
+}
+
+using VolumeReadings = std::vector<proto::VolumeCounters>;
+
+Json make_volume_frame(const VolumeReadings& earlier, const VolumeReadings& later, double seconds) {
+  Json rows = Json::array();
+  for (size_t index = 0; index < later.size(); ++index) {
+    const proto::VolumeCounters& first = earlier[index];
+    const proto::VolumeCounters& last = later[index];
+    // The counters rise by whole seconds.
+    const double age_increase = (static_cast<double>(last.age_us()) - first.age_us()) / 1e6;
+    const double counted_seconds = std::max(1.0, std::round(seconds - age_increase));
+    Json row = {{"volume", last.name()}, {"gateway", last.gateway()}};
+    add_rates(row, "read", first.reads(), last.reads(), counted_seconds);
+    add_rates(row, "write", first.writes(), last.writes(), counted_seconds);
+    rows.push_back(std::move(row));
+  }
+  return {{"volumes", std::move(rows)}};
+}
+
+Result<VolumeReadings> fetch_volume_counters(const CommandContext& context,
+                                             const std::vector<std::string>& names) {
+  VolumeReadings readings;
+  for (const std::string& name : names) {
+    proto::AdminRequest request;
+    request.mutable_list_volume_counters()->set_volume(name);
+    const Result<proto::AdminReply> reply = context.send_request(std::move(request));
+    if (!reply) {
+      return tl::unexpected(reply.error());
+    }
+    readings.push_back(reply->volume_counters().at(0));
+  }
+  return readings;
+}
+
 std::string format_rows(const Json& objects) {
   std::vector<TableRow> rows(objects.size() + 1);
   for (size_t index = 0; index < objects.size(); ++index) {
@@ -144,31 +202,49 @@ std::string format_rows(const Json& objects) {
 }
 
 void print_frame(const CommandContext& context, const Json& frame) {
+  const char* const clear_screen = isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : "";
   if (context.is_json) {
     fmt::print("{}\n", frame.dump());
+  } else if (!frame.contains("health")) {
+    fmt::print("{}{}", clear_screen, format_rows(frame["volumes"]));
   } else {
-    fmt::print("{}Health: {}\n{}{}{}\n", isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : "",
-               frame["health"].get<std::string>(), format_rows(frame["gateways"]),
-               format_rows(frame["volumes"]), format_rows(frame["nodes"]));
+    fmt::print("{}Health: {}\n{}{}{}\n", clear_screen, frame["health"].get<std::string>(),
+               format_rows(frame["gateways"]), format_rows(frame["volumes"]),
+               format_rows(frame["nodes"]));
   }
   std::fflush(stdout);
 }
 
-Result<> run_top(const CommandContext& context, const TopArguments& arguments) {
-  Result<proto::ClusterStatus> earlier = context.fetch_status();
+template <typename Fetch, typename MakeFrame>
+Result<> print_frames(const CommandContext& context, const TopArguments& arguments,
+                      Fetch fetch_reading, MakeFrame make_frame) {
+  auto earlier = fetch_reading();
   Instant earlier_time = std::chrono::steady_clock::now();
   for (uint32_t count = 0; earlier && (arguments.frame_count == 0 || count < arguments.frame_count);
        ++count) {
     std::this_thread::sleep_for(1s * arguments.interval_seconds);
-    Result<proto::ClusterStatus> status = context.fetch_status();
+    auto later = fetch_reading();
     const Instant now = std::chrono::steady_clock::now();
     const std::chrono::duration<double> interval = now - std::exchange(earlier_time, now);
-    if (status) {
-      print_frame(context, make_frame(*earlier, *status, interval.count(), arguments.row_count));
+    if (later) {
+      print_frame(context, make_frame(*earlier, *later, interval.count()));
     }
-    earlier = std::move(status);
+    earlier = std::move(later);
   }
   return earlier.map([](const auto&) {});
+}
+
+Result<> run_top(const CommandContext& context, const TopArguments& arguments) {
+  if (!arguments.volume_names.empty()) {
+    return print_frames(
+        context, arguments, [&] { return fetch_volume_counters(context, arguments.volume_names); },
+        make_volume_frame);
+  }
+  return print_frames(
+      context, arguments, [&] { return context.fetch_status(); },
+      [&](const auto& earlier, const auto& later, double seconds) {
+        return make_cluster_frame(earlier, later, seconds, arguments.row_count);
+      });
 }
 
 }  // namespace
@@ -182,6 +258,8 @@ void add_top_command(CLI::App& app, CommandContext& context) {
       ->capture_default_str()
       ->check(CLI::Range(1, 3600));
   command.add_option("--frames", arguments->frame_count, "Exit after this many; default: never");
+  command.add_option("--volume", arguments->volume_names, "Show only these volumes")
+      ->check(make_name_validator());
   command.add_option("--rows", arguments->row_count, "Of each table, the slowest first")
       ->capture_default_str();
 }

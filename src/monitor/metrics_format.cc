@@ -305,6 +305,19 @@ void add_late_writes(const proto::AdminReply& reply, MetricSet& metrics) {
   }
 }
 
+void add_request_counters(const proto::RequestCounters& counters, const Labels& labels,
+                          MetricSet& metrics) {
+  metrics.add_value("volume_requests_total", "Completed requests.", counters.request_count(),
+                    labels);
+  metrics.add_value("volume_transferred_bytes_total", "Bytes read or written.",
+                    counters.transferred_bytes(), labels);
+  metrics.add_value("volume_latency_seconds_total", "The sum of the requests' latencies.",
+                    static_cast<double>(counters.latency_sum_us()) * kSecondsPerMicrosecond,
+                    labels);
+  metrics.add_value("volume_late_requests_total", "Requests above 10 ms.", counters.late_count(),
+                    labels);
+}
+
 }  // namespace
 
 std::string format_metrics(const proto::AdminReply* reply,
@@ -316,6 +329,12 @@ std::string format_metrics(const proto::AdminReply* reply,
     const proto::ClusterStatus& status = reply->status();
     add_cluster(status, metrics);
     add_late_writes(*reply, metrics);
+    for (const proto::VolumeCounters& volume : reply->volume_counters()) {
+      add_request_counters(volume.reads(), {{"volume", volume.name()}, {"operation", "read"}},
+                           metrics);
+      add_request_counters(volume.writes(), {{"volume", volume.name()}, {"operation", "write"}},
+                           metrics);
+    }
     add_tenants(status, metrics);
     add_versions(status, metrics);
     add_control_hosts(status, metrics);

@@ -13,6 +13,8 @@ constexpr size_t kMaxRequestBytes = 8192;
 constexpr Duration kConnectionTimeout = 60s;
 // Below Prometheus's default scrape timeout of 10 s, so that it records the failure.
 constexpr AdminTimeouts kStatusTimeouts = {.leader_timeout = 4s, .request_timeout = 8s};
+// Bounds the step on the manager's event loop to about a millisecond.
+constexpr uint32_t kVolumesPerPage = 1000;
 
 }  // namespace
 
@@ -69,10 +71,35 @@ void MetricsServer::handle_data(Scrape& scrape, std::span<const std::byte> bytes
 }
 
 void MetricsServer::handle_status(const Result<proto::AdminReply>& reply) {
-  is_status_requested_ = false;
   if (!reply) {
     spdlog::warn("{}", reply.error().message);
+    answer_scrapes();
+    return;
   }
+  status_reply_ = *reply;
+  fetch_volume_counters("");
+}
+
+void MetricsServer::fetch_volume_counters(const std::string& page_token) {
+  proto::AdminRequest request;
+  proto::ListPage& page = *request.mutable_list_volume_counters()->mutable_page();
+  page.set_size(kVolumesPerPage);
+  page.set_token(page_token);
+  client_.send_request(std::move(request), [this](const Result<proto::AdminReply>& reply) {
+    if (!reply) {
+      spdlog::warn("cannot list the volumes' counters: {}", reply.error().message);
+      answer_scrapes();
+      return;
+    }
+    status_reply_->mutable_volume_counters()->MergeFrom(reply->volume_counters());
+    reply->next_page_token().empty() ? answer_scrapes()
+                                     : fetch_volume_counters(reply->next_page_token());
+  });
+}
+
+void MetricsServer::answer_scrapes() {
+  is_status_requested_ = false;
+  const std::optional<proto::AdminReply> reply = std::exchange(status_reply_, std::nullopt);
   const std::string text =
       format_metrics(reply ? &*reply : nullptr, client_.list_alarmed_etcd_members());
   const Buffer body = Buffer::copy_from(std::as_bytes(std::span(text)));

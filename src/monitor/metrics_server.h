@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,7 +11,7 @@
 namespace steadydisk {
 
 // Answers "GET /metrics" with the cluster's status, one request for each connection. Concurrent
-// scrapes share one request to the manager.
+// scrapes share their requests to the manager.
 class MetricsServer {
  public:
   MetricsServer(Runtime runtime, std::vector<std::string> manager_addresses);
@@ -32,11 +33,14 @@ class MetricsServer {
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_data(Scrape& scrape, std::span<const std::byte> bytes);
   void handle_status(const Result<proto::AdminReply>& reply);
+  void fetch_volume_counters(const std::string& page_token);
+  void answer_scrapes();
   static void send_response(Scrape& scrape, std::string_view status, const Buffer& body);
 
   Runtime runtime_;
   AdminClient client_;
   bool is_status_requested_ = false;
+  std::optional<proto::AdminReply> status_reply_;  // With the pages of counters so far.
   std::map<uint64_t, Scrape> scrapes_;
   uint64_t last_id_ = 0;
   std::unique_ptr<Listener> listener_;

@@ -109,11 +109,20 @@ def test_metrics_count_by_volume_and_a_tenant_sees_only_its_own(make_cluster):
             timely_count = sum_series('gateway_latency_seconds_bucket.*stage="write",le="0.01"')
             return (10 - timely_count == sum_series('volume_late_writes_total{volume="red/disk".*')
                     == sum_series("volume_late_writes_total.*")
+                    == sum_series('volume_late_requests_total.*"write"')
                     == sum_series("gateway_late_writes_total.*"))
         wait_until(are_counts_equal, "the counters agree with the histogram")
 
         run_as_tenant = secure.make_command_runner("provisioner", "red")
         assert record in run_as_tenant("volume", "late-writes", "red/disk")
         for name in ("blue/disk", "blue/missing"):
-            assert run_as_tenant("volume", "late-writes", name)["error"]["code"] == (
-                "PERMISSION_DENIED")
+            for command in (["volume", "late-writes"], ["volume", "late-reads"],
+                            ["top", "--frames", "1", "--volume"]):
+                assert run_as_tenant(*command, name)["error"]["code"] == "PERMISSION_DENIED"
+
+        assert run_as_tenant("volume", "late-reads", "red/disk") == []
+        run_program("qemu-io", "-f", "raw", *["-c", "read 0 8k"] * 10,
+                    cluster.get_nbd_uri("red/disk"))
+        wait_until(lambda: ("volume_limit", 8192) in [
+            (read["cause"], read["size_bytes"])
+            for read in run_as_tenant("volume", "late-reads", "red/disk")], "a read is late")

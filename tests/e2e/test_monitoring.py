@@ -15,11 +15,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cluster import (
-    MIB, REPOSITORY, TIMEOUT_SECONDS, run_program, run_steadydisk, wait_until)
+    MIB, REPOSITORY, TIMEOUT_SECONDS, assert_failure, run_program, run_steadydisk, wait_until)
 from support.metrics import scrape_metrics
 from support.tls import TlsCluster, can_connect
 
 MONITORING = REPOSITORY / "packaging/monitoring"
+RUNBOOK = (REPOSITORY / "docs/runbook.md").read_text()
 RULES = (MONITORING / "alerts.yml").read_text()
 
 
@@ -69,8 +70,12 @@ def test_prometheus_scrapes_the_exporter_and_raises_alerts(secure):
     evaluate_query = start_prometheus(secure)
     cluster.create_attached_volume("disk", 4 * MIB)
     dashboard = json.loads((MONITORING / "dashboard.json").read_text())
-    pending_queries = [target["expr"].replace("$__rate_interval", "1m")
+    pending_queries = [target["expr"].replace("$__rate_interval", "1m").replace("$volume", ".+")
                        for panel in dashboard["panels"] for target in panel["targets"]]
+    # This query must find the volume's first late write.
+    [runbook_query] = re.findall(r"`(topk.*volume_late.*)`", RUNBOOK)
+    pending_queries.append(f"{runbook_query} > 0")
+    wait_until(lambda: evaluate_query("steadydisk_volume_requests_total"), "the volume is scraped")
     write_count = 0
     with cluster.open_export("disk") as handle, ThreadPoolExecutor() as executor:
         # Pausing the gateway's peers makes a write late, so that its series exists.
@@ -94,6 +99,9 @@ def test_prometheus_scrapes_the_exporter_and_raises_alerts(secure):
     wait_until(lambda: evaluate_query(
         f'steadydisk_gateway_latency_seconds_count{{stage="write"}} == {write_count + 1}'),
         "Prometheus has counted every write")
+    wait_until(lambda: evaluate_query(
+        f'steadydisk_volume_transferred_bytes_total{{operation="read"}} == {4096 * write_count}'),
+        "Prometheus has counted every byte that was read")
 
     text = scrape_metrics(secure)
     lint = subprocess.run(["promtool", "check", "metrics"], input=text, text=True,
@@ -145,8 +153,7 @@ def test_control_host_rules_fire_only_for_their_faults(tmp_path):
 
 
 def test_each_alert_has_a_runbook_entry():
-    runbook = (REPOSITORY / "docs/runbook.md").read_text()
-    assert re.findall(r"alert: (\w+)", RULES) == re.findall(r"^## (\w+)", runbook, re.MULTILINE)
+    assert re.findall(r"alert: (\w+)", RULES) == re.findall(r"^## (\w+)", RUNBOOK, re.MULTILINE)
 
 
 def test_top_shows_the_active_volume_and_its_nodes(cluster):
@@ -164,6 +171,16 @@ def test_top_shows_the_active_volume_and_its_nodes(cluster):
                     and gateway["write_p99_us"] > 0 and gateway["write_iops"] > 0
                     and any(node["commit_mean_us"] > 0 for node in frame["nodes"]))
         wait_until(is_activity_shown, "top shows the writes")
+
+        top = executor.submit(cluster.query_json, "top", "--frames", 1, "--volume", "busy", "idle")
+        while not top.done():
+            handle.pwrite(b"x" * 4096, 0)
+        busy, idle = top.result()["volumes"]
+        assert busy["write_iops"] > 0 and busy["write_mean_us"] > 0
+        assert busy["write_kib_per_second"] == pytest.approx(4 * busy["write_iops"], abs=2)
+        assert (busy["read_iops"], idle["volume"], idle["write_iops"]) == (0, "idle", 0)
+    assert_failure(cluster.run_command("top", "--volume", "missing", check=False),
+                   "volume 'missing' does not exist")
     assert "DEVICE_MEAN_US" in cluster.run_command("top", "--frames", 1, "--interval", 1).stdout
 
 

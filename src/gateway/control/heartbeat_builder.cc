@@ -9,7 +9,7 @@ namespace steadydisk {
 
 void HeartbeatBuilder::handle_new_connection() {
   are_statistics_due_ = true;
-  sources_.metrics.get_late_writes().mark_all_unreported();
+  sources_.metrics.mark_late_requests_unreported();
 }
 
 void HeartbeatBuilder::start_period() {
@@ -52,8 +52,8 @@ proto::GatewayHeartbeat HeartbeatBuilder::build_heartbeat(FormatVersion connecti
   if (std::exchange(are_statistics_due_, false)) {
     auto& pool = sources_.context.pool;
     *heartbeat.mutable_health() = make_health_report(pool.get_estimator(), pool.get_time());
-    sources_.metrics.get_late_writes().fill_heartbeat(heartbeat);
-    auto& statistics = *heartbeat.mutable_statistics() = sources_.metrics.get_statistics();
+    sources_.metrics.fill_heartbeat(heartbeat);
+    auto& statistics = *heartbeat.mutable_statistics();
     statistics.set_tolerated_delay_us(pool.get_contention().get_tolerated_delay(pool.get_time()) /
                                       1us);
     statistics.set_certificate_expiry_unix_seconds(sources_.network.get_certificate_expiry());

@@ -194,6 +194,7 @@ void RequestQueue::admit_request(std::list<Request>::iterator request, Instant n
 
 void RequestQueue::start_serving() {
   is_serving_ = true;
+  serving_time_ = context_.pool.get_time();
   for (GroupWrite* write : list_writes()) {
     write->set_held(false);
   }
@@ -392,6 +393,12 @@ void RequestQueue::record_latency(const Piece& piece, BaseLatency& base_latency,
       now);
 }
 
+CompletedRequest RequestQueue::describe_completion(const Request& request) const {
+  RequestTimes times = request.times;
+  times.serving_time = serving_time_;
+  return {name_, request.end_offset - request.offset, times, context_.pool.get_time()};
+}
+
 void RequestQueue::handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply) {
   if (!reply) {
     finish_piece(piece, tl::unexpected(std::move(reply.error())));
@@ -402,6 +409,10 @@ void RequestQueue::handle_read(std::list<Piece>::iterator piece, Result<ReadRepl
     const NodeId node_id = piece->group->get_stream().get_locator().get_likely_primary().node_id;
     record_latency(*piece, context_.base_read_latencies[node_id],
                    context_.pool.get_time() - piece->start_time);
+    if (request.is_read() && request.awaits_last_piece()) {
+      context_.metrics.record_read(
+          {describe_completion(request), std::get<GroupRead>(piece->operation).get_trace()});
+    }
   }
   request.add_reply(piece->range, piece->index, *reply);
   finish_piece(piece, {});
@@ -414,10 +425,9 @@ void RequestQueue::handle_write(std::list<Piece>::iterator piece, Result<> resul
     record_latency(*piece, context_.base_write_latencies[trace.primary_node_id],
                    trace.commit_time - trace.sequence_time);
   }
-  if (result && !request.error && !request.data.empty() && request.pieces.size() == 1 &&
-      request.is_split()) {
+  if (result && !request.data.empty() && request.awaits_last_piece()) {
     append_detector_.record_acknowledgement({request.offset, request.end_offset});
-    context_.metrics.record_write(name_, request.data.size(), request.times, trace);
+    context_.metrics.record_write({describe_completion(request), trace});
   }
   finish_piece(piece, std::move(result));
 }
@@ -528,8 +538,6 @@ void RequestQueue::complete_request(Request& request) {
   // A missing base does not make the volume unavailable.
   if (request.error && !request.is_change_query()) {
     last_failed_ = FailedRequest{context_.pool.get_time(), *request.error};
-  } else if (request.is_read() && !request.is_background) {
-    context_.metrics.record_read(name_, request.times.arrival_time, context_.pool.get_time());
   }
   request.defer_completion(context_.pool.get_runtime().loop);
 }

@@ -103,6 +103,7 @@ class RequestQueue {
     bool overlaps(const Request& other) const {
       return unsplit.begin < other.unsplit.end && other.unsplit.begin < unsplit.end;
     }
+    bool awaits_last_piece() const { return !error && pieces.size() == 1 && is_split(); }
 
     uint64_t barrier_round = 0;  // The first that started after the request arrived.
     Flow* flow = nullptr;        // Null until the admission, and in `held_writes_`.
@@ -132,6 +133,7 @@ class RequestQueue {
   void start_piece(std::list<Request>::iterator request, const GroupRange& group_range,
                    uint64_t offset, size_t cost);
   void record_latency(const Piece& piece, BaseLatency& base_latency, Duration latency);
+  CompletedRequest describe_completion(const Request& request) const;
   void handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply);
   void handle_write(std::list<Piece>::iterator piece, Result<> result);
   void finish_piece(std::list<Piece>::iterator piece, Result<> result);
@@ -148,6 +150,7 @@ class RequestQueue {
   SnapshotEpoch snapshot_epoch_;
   Callback<const Error&> on_fenced_;
   bool is_serving_ = false;
+  Instant serving_time_;  // Of the last start_serving().
   Callback<> on_idle_;
   std::optional<Error> failure_;
   std::optional<FailedRequest> last_failed_;

@@ -30,6 +30,10 @@ class GroupRead {
 
   // True if the read has lasted, because no reachable member has an intact copy of some block.
   bool is_waiting_for_repair() const;
+  ReadTrace get_trace() const {
+    return {group_.get_stream().get_group_id(), start_time_, round_start_time_,
+            sources_[0].member.node_id};
+  }
 
  private:
   enum class Progress : uint8_t { kUnsent, kPending, kEnded };

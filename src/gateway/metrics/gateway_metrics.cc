@@ -17,26 +17,50 @@ proto::LatencySummary encode_histogram(std::string_view stage, const LatencyHist
 
 }  // namespace
 
-void GatewayMetrics::record_write(std::string_view volume_name, uint64_t size,
-                                  const RequestTimes& times, const WriteTrace& trace) {
-  unmeasured_writes_.push_back({std::string(volume_name), size, times, trace});
-  if (!measurement_timer_.is_pending()) {
-    measurement_timer_.start(1ms, [this] {
-      for (CompletedWrite& write : unmeasured_writes_) {
-        measure_write(write);
-      }
-      unmeasured_writes_.clear();
-    });
+void GatewayMetrics::record_read(CompletedRead&& read) {
+  unmeasured_reads_.push_back(std::move(read));
+  schedule_measurement();
+}
+
+void GatewayMetrics::record_write(CompletedWrite&& write) {
+  unmeasured_writes_.push_back(std::move(write));
+  schedule_measurement();
+}
+
+void GatewayMetrics::schedule_measurement() {
+  if (measurement_timer_.is_pending()) {
+    return;
+  }
+  measurement_timer_.start(1ms, [this] {
+    for (CompletedRead& read : unmeasured_reads_) {
+      measure_read(read);
+    }
+    for (CompletedWrite& write : unmeasured_writes_) {
+      measure_write(write);
+    }
+    unmeasured_reads_.clear();
+    unmeasured_writes_.clear();
+  });
+}
+
+void GatewayMetrics::measure_read(CompletedRead& read) {
+  const StallDetector& stalls = loop_.get_stall_detector();
+  read.reply_time = stalls.get_departure_time(read.reply_time);
+  latencies_[kRead].record(read.get_latency());
+  activities_.record_read(read);
+  if (read.get_latency() > kLateWriteLatency) {
+    const Duration stall = stalls.get_stall_overlap(read.times.arrival_time, read.reply_time);
+    late_reads_.add_request(read, read.trace.group_id, find_latency_cause(read, stall));
   }
 }
 
 void GatewayMetrics::measure_write(CompletedWrite& write) {
   const StallDetector& stalls = loop_.get_stall_detector();
-  write.reply_time = stalls.get_departure_time(write.trace.commit_time);
+  write.reply_time = stalls.get_departure_time(write.reply_time);
   const WriteStages stages(write);
   counters_.set_written_bytes(counters_.written_bytes() + write.size_bytes);
   latencies_[kWrite].record(write.get_latency());
-  activities_.record_write(write.volume_name, write.reply_time, write.get_latency());
+  activities_.record_write(write);
   latencies_[kQueue].record(stages.queue);
   latencies_[kNetwork].record(stages.network);
   latencies_[kReplication].record(stages.replication);
@@ -46,9 +70,17 @@ void GatewayMetrics::measure_write(CompletedWrite& write) {
   }
   if (write.get_latency() > kLateWriteLatency) {
     const LatencyCause cause = find_latency_cause(
-        write, stalls.get_stall_overlap(write.request.arrival_time, write.reply_time));
+        write, stalls.get_stall_overlap(write.times.arrival_time, write.reply_time));
     ++late_write_counts_[cause.name];
-    late_writes_.add_write(write, cause);
+    if (proto::LateWrite* record = late_writes_.add_request(write, write.trace.group_id, cause)) {
+      record->set_primary_node_id(write.trace.primary_node_id);
+      record->set_queue_us(stages.queue / 1us);
+      record->set_retry_us(stages.retry / 1us);
+      record->set_election_us(stages.election / 1us);
+      record->set_network_us(stages.network / 1us);
+      record->set_replication_us(stages.replication / 1us);
+      record->set_device_us(stages.device / 1us);
+    }
   }
 }
 
@@ -69,6 +101,18 @@ proto::GatewayStatistics GatewayMetrics::get_statistics() const {
   }
   activities_.fill_statistics(loop_.get_time(), statistics);
   return statistics;
+}
+
+void GatewayMetrics::fill_heartbeat(proto::GatewayHeartbeat& heartbeat) {
+  late_reads_.report_records(*heartbeat.mutable_late_reads());
+  late_writes_.report_records(*heartbeat.mutable_late_writes());
+  activities_.fill_heartbeat(loop_.get_time(), heartbeat);
+  *heartbeat.mutable_statistics() = get_statistics();
+}
+
+void GatewayMetrics::mark_late_requests_unreported() {
+  late_reads_.mark_all_unreported();
+  late_writes_.mark_all_unreported();
 }
 
 }  // namespace steadydisk

@@ -9,8 +9,8 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/client_copy.h"
 #include "manager/state/export_names.h"
-#include "manager/state/late_writes.h"
 #include "manager/state/names.h"
+#include "manager/state/volume_reports.h"
 
 namespace steadydisk {
 namespace {
@@ -157,9 +157,7 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
     if (gateway->is_removed) {
       context_.state.add_gateway(gateway->name);
     }
-    for (const proto::LateWrite& write : heartbeat.late_writes()) {
-      add_late_write(context_.state, gateway->name, write);
-    }
+    add_volume_reports(context_.state, gateway->name, heartbeat, context_.get_time());
     record_attachment_progress(*gateway);
     record_found_handovers(context_.state, *gateway);
     apply_mark_report(context_.state, *gateway);

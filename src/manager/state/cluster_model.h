@@ -20,7 +20,7 @@
 #include "control/duplicate_sighting.h"
 #include "group/layout.h"
 #include "manager/state/pending_changes.h"
-#include "manager/state/volume_late_writes.h"
+#include "manager/state/volume_statistics.h"
 
 // The leader's view of the cluster. Each `record` mirrors the catalog. Everything else is derived,
 // or learned again from nodes and gateways after a failover.
@@ -307,7 +307,7 @@ struct VolumeState {
   std::vector<std::string> inherited_gateway_names;  // That were not fenced at this leader's start.
   bool is_grant_evidence_own = false;                // This leader has written it.
   PendingChanges pending_changes;
-  VolumeLateWrites late_writes;
+  VolumeStatistics statistics;
 
   // The size that `groups` covers.
   uint64_t get_planned_size() const {

@@ -5,8 +5,8 @@
 #include "access/manager_policy.h"
 #include "access/tenant_policy.h"
 #include "manager/registry/cluster_version.h"
-#include "manager/state/late_writes.h"
 #include "manager/state/names.h"
+#include "manager/state/volume_reports.h"
 #include "manager/tasks/attachment_tasks.h"
 #include "manager/tasks/backup_requests.h"
 #include "manager/tasks/consistency_group_task.h"
@@ -251,7 +251,16 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kListSnapshots:
       return list_snapshots(context_.state, request.list_snapshots(), reply).map(make_no_tasks);
     case proto::AdminRequest::kListLateWrites:
-      return list_late_writes(context_.state, request.list_late_writes().volume(), reply)
+      return list_late_requests(context_.state, request.list_late_writes().volume(),
+                                &VolumeStatistics::late_writes, *reply.mutable_late_writes())
+          .map(make_no_tasks);
+    case proto::AdminRequest::kListLateReads:
+      return list_late_requests(context_.state, request.list_late_reads().volume(),
+                                &VolumeStatistics::late_reads, *reply.mutable_late_reads())
+          .map(make_no_tasks);
+    case proto::AdminRequest::kListVolumeCounters:
+      return list_volume_counters(context_.state, request.list_volume_counters(),
+                                  context_.get_time(), reply)
           .map(make_no_tasks);
     case proto::AdminRequest::kChangeTenant:
       return tenants_.change_tenant(request).map(make_no_tasks);

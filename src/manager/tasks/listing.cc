@@ -323,6 +323,25 @@ Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
   });
 }
 
+Result<> list_volume_counters(ClusterState& state, const proto::ListVolumeCounters& request,
+                              Instant now, proto::AdminReply& reply) {
+  return select_volumes(state, request.volume(), request.page(), reply)
+      .map([&](const auto& volumes) {
+        for (const VolumeState* volume : volumes) {
+          if (request.volume().empty() && volume->record.gateway().empty()) {
+            continue;
+          }
+          proto::VolumeCounters& counters = *reply.add_volume_counters();
+          counters.set_name(volume->record.name());
+          counters.set_gateway(volume->record.gateway());
+          counters.set_age_us(std::min<Duration>(now - volume->statistics.increment_time, 1s) /
+                              1us);
+          volume->statistics.reads.fill_message(*counters.mutable_reads());
+          volume->statistics.writes.fill_message(*counters.mutable_writes());
+        }
+      });
+}
+
 Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request,
                         proto::AdminReply& reply) {
   const auto volumes = select_volumes(state, request.volume(), request.page(), reply);

@@ -26,6 +26,8 @@ Result<AdminTasks> plan_volume_listing(const AdminContext& context,
                                        const proto::ListVolumes& request, proto::AdminReply& reply);
 Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
                        proto::AdminReply& reply);
+Result<> list_volume_counters(ClusterState& state, const proto::ListVolumeCounters& request,
+                              Instant now, proto::AdminReply& reply);
 Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request,
                         proto::AdminReply& reply);
 

@@ -13,6 +13,7 @@ struct RequestTimes {
   Instant arrival_time;  // The earliest at which the client may have sent it.
   Instant submit_time;   // The front end had received all of it.
   Instant release_time;  // The volume's limits admitted it.
+  Instant serving_time;  // The export was serving, as it is not during a fence.
 };
 
 // When one log entry of a write completed each stage.
@@ -26,14 +27,29 @@ struct WriteTrace {
   CommitTrace commit;
 };
 
-struct CompletedWrite {
+// When one piece of a read completed each stage.
+struct ReadTrace {
+  GroupId group_id = 0;
+  Instant admission_time;
+  Instant attempt_time;  // The start of the last round.
+  NodeId node_id = 0;    // That this round asked first.
+};
+
+struct CompletedRequest {
   std::string volume_name;
   uint64_t size_bytes = 0;
-  RequestTimes request;
-  WriteTrace trace;  // Of the entry that committed last.
+  RequestTimes times;
   Instant reply_time;
 
-  Duration get_latency() const { return reply_time - request.arrival_time; }
+  Duration get_latency() const { return reply_time - times.arrival_time; }
+};
+
+struct CompletedWrite : CompletedRequest {
+  WriteTrace trace;  // Of the entry that committed last.
+};
+
+struct CompletedRead : CompletedRequest {
+  ReadTrace trace;  // Of the piece that ended last.
 };
 
 // The stages of a write. Their sum is its latency.
@@ -51,10 +67,11 @@ struct WriteStages {
 struct LatencyCause {
   Duration duration;
   std::string_view name;  // A string literal.
-  NodeId node_id = 0;     // The node that the write waited for, if one is known.
+  NodeId node_id = 0;     // The node that the request waited for, if one is known.
 };
 
-// The longest wait of a write. `gateway_stall` is how long the gateway was stalled during it.
+// The longest wait of a request. `gateway_stall` is how long the gateway was stalled during it.
 LatencyCause find_latency_cause(const CompletedWrite& write, Duration gateway_stall);
+LatencyCause find_latency_cause(const CompletedRead& read, Duration gateway_stall);
 
 }  // namespace steadydisk

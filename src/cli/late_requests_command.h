@@ -4,6 +4,6 @@
 
 namespace steadydisk {
 
-void add_late_writes_command(CLI::App& volume_group, CommandContext& context);
+void add_late_request_commands(CLI::App& volume_group, CommandContext& context);
 
 }  // namespace steadydisk

@@ -6,21 +6,24 @@
 #include <string_view>
 
 #include "control/control.pb.h"
-#include "control/late_write_history.h"
-#include "gateway/metrics/write_trace.h"
+#include "control/late_request_history.h"
+#include "gateway/metrics/request_trace.h"
 #include "io/event_loop.h"
 
 namespace steadydisk {
 
 // Makes one record and one log line a second for each volume and cause, so no volume displaces
 // another's.
-class LateWriteLog {
+class LateRequestLog {
  public:
-  explicit LateWriteLog(EventLoop& loop) : loop_(loop) {}
+  // `operation` names the requests in log lines.
+  LateRequestLog(EventLoop& loop, const char* operation) : loop_(loop), operation_(operation) {}
 
-  void add_write(const CompletedWrite& write, const LatencyCause& cause);
-  // Moves a bounded number of the records that the manager lacks into `heartbeat`.
-  void fill_heartbeat(proto::GatewayHeartbeat& heartbeat);
+  // Returns the request's record if it is the slowest that the record counts, and otherwise null.
+  proto::LateWrite* add_request(const CompletedRequest& request, GroupId group_id,
+                                const LatencyCause& cause);
+  // Appends a bounded number of the records that the manager lacks.
+  void report_records(google::protobuf::RepeatedPtrField<proto::LateWrite>& records);
   // For a new connection to a manager.
   void mark_all_unreported();
 
@@ -29,7 +32,7 @@ class LateWriteLog {
     explicit VolumeLog(EventLoop& loop) : timer(loop) {}
 
     std::map<std::string_view, proto::LateWrite> open_records;  // By cause.
-    LateWriteHistory history;
+    LateRequestHistory history;
     bool has_open_record = false;
     Timer timer;  // Closes the open records, and then expires this object.
   };
@@ -37,6 +40,7 @@ class LateWriteLog {
   void close_records(const std::string& name);
 
   EventLoop& loop_;
+  const char* operation_;
   std::map<std::string, VolumeLog> volumes_;
   std::set<std::string> unreported_names_;
   std::string last_reported_name_;

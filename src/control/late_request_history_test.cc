@@ -1,4 +1,4 @@
-#include "control/late_write_history.h"
+#include "control/late_request_history.h"
 
 #include <gtest/gtest.h>
 
@@ -12,8 +12,8 @@ proto::LateWrite make_write(Duration unix_time, Duration latency) {
   return write;
 }
 
-TEST(LateWriteHistoryTest, SortsRecordsAndIgnoresRepetitions) {
-  LateWriteHistory history;
+TEST(LateRequestHistoryTest, SortsRecordsAndIgnoresRepetitions) {
+  LateRequestHistory history;
   for (const Duration time : {2s, 1s, 2s, 1s}) {
     history.add_record(make_write(time, 11ms));
   }
@@ -21,8 +21,8 @@ TEST(LateWriteHistoryTest, SortsRecordsAndIgnoresRepetitions) {
   EXPECT_EQ(history.list_records().front().start_unix_us(), 1'000'000);
 }
 
-TEST(LateWriteHistoryTest, KeepsTheNewestRecordsAndTheSlowestUntilTheyExpire) {
-  LateWriteHistory history;
+TEST(LateRequestHistoryTest, KeepsTheNewestRecordsAndTheSlowestUntilTheyExpire) {
+  LateRequestHistory history;
   history.add_record(make_write(0s, 30ms));
   for (int index = 1; index <= 1000; ++index) {
     history.add_record(make_write(index * 1s, 20ms - index * 1us));
@@ -32,7 +32,7 @@ TEST(LateWriteHistoryTest, KeepsTheNewestRecordsAndTheSlowestUntilTheyExpire) {
   EXPECT_EQ(records.front().latency_us(), 30'000);
   EXPECT_EQ(records[16].start_unix_us(), 985'000'000);
 
-  history.add_record(make_write(LateWriteHistory::kRetention + 1ms, 11ms));
+  history.add_record(make_write(LateRequestHistory::kRetention + 1ms, 11ms));
   EXPECT_EQ(history.list_records().front().start_unix_us(), 1'000'000);
 }
 

@@ -12,7 +12,7 @@ namespace steadydisk {
 // The recent late writes of one volume. Its gateway and the leading manager each keep one, so it
 // survives the restart of either. A later incident does not erase an earlier one: half of the
 // records are the newest, and the others are the slowest within kRetention.
-class LateWriteHistory {
+class LateRequestHistory {
  public:
   static constexpr size_t kMaxRecordCount = 32;
   static constexpr Duration kRetention = 72h;

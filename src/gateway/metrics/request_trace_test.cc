@@ -1,4 +1,4 @@
-#include "gateway/metrics/write_trace.h"
+#include "gateway/metrics/request_trace.h"
 
 #include <gtest/gtest.h>
 
@@ -9,14 +9,13 @@ constexpr Instant kStart{1s};
 
 // A write that is sent after 1 ms, and answered by node 1 after 21 ms.
 CompletedWrite make_write(CommitTiming timing) {
-  return {.request = {kStart, kStart, kStart},
-          .trace = {.admission_time = kStart,
-                    .lock_time = kStart + 1ms,
-                    .sequence_time = kStart + 1ms,
-                    .commit_time = kStart + 21ms,
-                    .primary_node_id = 1,
-                    .commit = {.attempt_time = kStart, .timing = timing}},
-          .reply_time = kStart + 21ms};
+  return {{.times = {kStart, kStart, kStart}, .reply_time = kStart + 21ms},
+          {.admission_time = kStart,
+           .lock_time = kStart + 1ms,
+           .sequence_time = kStart + 1ms,
+           .commit_time = kStart + 21ms,
+           .primary_node_id = 1,
+           .commit = {.attempt_time = kStart, .timing = timing}}};
 }
 
 TEST(WriteTraceTest, StagesSumToTheLatencyEvenIfTheReplyDescribesALongerWait) {
@@ -51,6 +50,25 @@ TEST(WriteTraceTest, RetryIsNamedAfterItsFirstFailure) {
   write.trace.commit.retry_node_id = 2;
   EXPECT_EQ(find_latency_cause(write, 0ms).name, "backpressure");
   EXPECT_EQ(find_latency_cause(write, 0ms).node_id, 2);
+}
+
+TEST(WriteTraceTest, WaitForTheExportIsNoWaitForTheWindow) {
+  CompletedWrite write = make_write({});
+  write.times = {kStart - 50ms, kStart - 50ms, kStart - 50ms, kStart - 1ms};
+  EXPECT_EQ(find_latency_cause(write, 0ms).name, "volume_opening");
+  write.times.serving_time = kStart - 500ms;
+  EXPECT_EQ(find_latency_cause(write, 0ms).name, "volume_queue");
+  EXPECT_EQ(find_latency_cause(write, 0ms).duration, 50ms);
+}
+
+TEST(ReadTraceTest, CauseIsTheLongestWait) {
+  CompletedRead read{{.times = {kStart, kStart, kStart}, .reply_time = kStart + 20ms},
+                     {.admission_time = kStart, .attempt_time = kStart + 1ms, .node_id = 3}};
+  EXPECT_EQ(find_latency_cause(read, 0ms).name, "replica_read");
+  EXPECT_EQ(find_latency_cause(read, 0ms).node_id, 3);
+  EXPECT_EQ(find_latency_cause(read, 15ms).name, "gateway_stall");
+  read.trace.attempt_time = kStart + 19ms;
+  EXPECT_EQ(find_latency_cause(read, 0ms).name, "read_retry");
 }
 
 }  // namespace

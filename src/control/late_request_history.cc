@@ -1,11 +1,11 @@
-#include "control/late_write_history.h"
+#include "control/late_request_history.h"
 
 #include <algorithm>
 #include <utility>
 
 namespace steadydisk {
 
-void LateWriteHistory::add_record(const proto::LateWrite& write) {
+void LateRequestHistory::add_record(const proto::LateWrite& write) {
   Record record{write.start_unix_us(), write.latency_us(), write.SerializeAsString()};
   const auto simultaneous =
       std::ranges::equal_range(records_, record.start_unix_us, {}, &Record::start_unix_us);
@@ -27,7 +27,7 @@ void LateWriteHistory::add_record(const proto::LateWrite& write) {
                                           {}, get_rank));
 }
 
-std::vector<proto::LateWrite> LateWriteHistory::list_records() const {
+std::vector<proto::LateWrite> LateRequestHistory::list_records() const {
   std::vector<proto::LateWrite> writes(records_.size());
   for (size_t index = 0; index < records_.size(); ++index) {
     writes[index].ParseFromString(records_[index].encoding);
@@ -35,7 +35,7 @@ std::vector<proto::LateWrite> LateWriteHistory::list_records() const {
   return writes;
 }
 
-void LateWriteHistory::report_records(
+void LateRequestHistory::report_records(
     google::protobuf::RepeatedPtrField<proto::LateWrite>& writes) {
   for (Record& record : records_) {
     if (!std::exchange(record.is_reported, true)) {
@@ -44,7 +44,7 @@ void LateWriteHistory::report_records(
   }
 }
 
-void LateWriteHistory::mark_all_unreported() {
+void LateRequestHistory::mark_all_unreported() {
   for (Record& record : records_) {
     record.is_reported = false;
   }
