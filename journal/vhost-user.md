@@ -101,7 +101,7 @@ The ranges overlap in every row. The third storm over vhost-user ran some minute
 ## Independent reading
 
 A reader (a model) found that QEMU also closes its connection when a start fails, and then reconnects. A guest provokes that with a ring outside its memory, so it could make
-its own end clean, and later write to another attachment. A close between the inflight region and the first started queue is now unclean (`CloseDuringAStartIsUnclean`).
+its own end clean, and later write to another attachment. `bug-vhost-user-admission.md` has the rules for that, and for its other finds.
 
-Its other finds are in the known issues. Clearing the migration flags only at the last stop of a dirty log is no fix for several disks: a disk that stops alone, as at a reset,
+Clearing the migration flags only at the last stop of a dirty log is no fix for several disks: a disk that stops alone, as at a reset,
 returns its rings to the guest, so they must not be written later.

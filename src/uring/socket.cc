@@ -7,12 +7,12 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/vfs.h>
 
 #include <functional>
 
 #include "uring/connector.h"
 #include "uring/name_cache.h"
+#include "uring/peer_process.h"
 #include "uring/ring.h"
 
 namespace steadydisk {
@@ -344,9 +344,6 @@ bool Socket::is_closed_by_peer() const {
 }
 
 ClientAddress Socket::get_client_address() const {
-  // The system headers may be older than the kernel.
-  constexpr int kPeerPidfdOption = 77;
-  constexpr int64_t kPidFileSystemMagic = 0x50494446;
   ClientAddress client;
   sockaddr_storage address{};
   socklen_t size = sizeof(address);
@@ -358,24 +355,7 @@ ClientAddress Socket::get_client_address() const {
     client.host = host.data();
     return client;
   }
-  ucred peer{};
-  size = sizeof(peer);
-  if (getsockopt(descriptor_.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0) {
-    client.process_id = peer.pid;
-  }
-  int pidfd = -1;
-  size = sizeof(pidfd);
-  if (getsockopt(descriptor_.get(), SOL_SOCKET, kPeerPidfdOption, &pidfd, &size) == 0) {
-    const FileDescriptor process(pidfd);
-    struct statfs file_system {};
-    struct stat status {};
-    // Before Linux 6.9, all pidfds share one inode of another file system.
-    if (fstatfs(pidfd, &file_system) == 0 && file_system.f_type == kPidFileSystemMagic &&
-        fstat(pidfd, &status) == 0) {
-      client.process_inode = status.st_ino;
-    }
-  }
-  return client;
+  return identify_peer_process(descriptor_);
 }
 
 void Socket::close_silently() {

@@ -48,6 +48,9 @@ class ExportLease {
   // The admitted client will not reconnect. Without this call, destroying the handle makes the
   // gateway refuse its plain names for later exports.
   virtual void record_clean_end() = 0;
+  // The result replaces record_clean_end(), and may outlive the handle but not the directory. Later
+  // exports refuse the plain names until it has been called and destroyed.
+  virtual Callback<> defer_clean_end() { return nullptr; }
 };
 
 }  // namespace steadydisk

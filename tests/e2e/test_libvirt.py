@@ -98,6 +98,8 @@ def test_guest_survives_gateway_kills_a_node_death_and_disk_changes(fleet: Fleet
     cluster.assert_contents("extra", b"y\n" * MIB)
     wait_until(lambda: cluster.run_command("volume", "detach", "extra", check=False).stderr == "",
                "QEMU has closed the socket")
+    assert "--forget-clients" not in cluster.run_command(
+        "volume", "attach", "extra", "--gateway", "gateway-0").stderr
     guest.wait_for_commits()
     assert_survives_power_loss(hypervisor, guest)
 

@@ -126,6 +126,9 @@ def test_guest_survives_kills_with_requests_in_flight(
             cluster.signal_process(name, signal.SIGCONT)
         cluster.start_process("gateway-0")
         wait_for_rounds(guest, 100)
+    with pytest.raises((AssertionError, ConnectionError)):
+        start_guest()
+    assert "serves one process" in (cluster.directory / "logs/gateway-0.log").read_text()
     guest.run_command("! dmesg | grep -E 'I/O error|not a head'")
 
 

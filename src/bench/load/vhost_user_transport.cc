@@ -92,8 +92,10 @@ Result<std::unique_ptr<DiskTransport>> connect_vhost_user_uri(const std::string&
              {.queue_size = kDepth, .data_bytes = kDepth * kSlotBytes})
       .and_then([&](std::unique_ptr<vhost_user::Client> client) {
         return client->connect_socket(uri.substr(kVhostUserScheme.size()))
-            .and_then([&] { return client->start_queues(); })
             .and_then([&] { return client->read_config(); })
+            .and_then([&](const virtio_blk_config& config) {
+              return client->start_queues().map([&] { return config; });
+            })
             .map([&](const virtio_blk_config& config) -> std::unique_ptr<DiskTransport> {
               return std::make_unique<VhostUserTransport>(uri, config.capacity * kSectorSize,
                                                           std::move(client));

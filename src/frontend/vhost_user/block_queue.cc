@@ -80,16 +80,14 @@ bool BlockQueue::is_idle() const {
   return is_halted_ ? submitted_count_ == 0 : virtqueue_ && !virtqueue_->has_unpublished_heads();
 }
 
-std::optional<uint16_t> BlockQueue::close_ring() {
+BlockQueue::ClosedRing BlockQueue::close_ring() {
   if (!virtqueue_) {
-    return std::nullopt;
+    return {};
   }
-  // The front end is still connected, so it has the whole dirty log.
-  if (open_ring()) {
-    virtqueue_->set_logging(false);
-    std::ignore = virtqueue_->get_ring().log_changes();
-  }
-  return virtqueue_->get_used_index();
+  const bool has_logging_flag = open_ring() && virtqueue_->get_ring().needs_recovery() &&
+                                !virtqueue_->has_reordered_completions();
+  return {virtqueue_->get_used_index(),
+          has_logging_flag ? virtqueue_->get_ring().get_used_flags() : std::span<std::byte>()};
 }
 
 size_t BlockQueue::run_step() {

@@ -34,6 +34,13 @@ class BlockQueue final : public QueueScheduler::Task {
     size_t waiting_write_count = 0;  // Writes that wait for free space.
   };
 
+  struct ClosedRing {
+    // Where a successor resumes. Empty if the ring was never opened.
+    std::optional<uint16_t> available_index;
+    // Guest memory that must become zero if and only if the front end gets its reply.
+    std::span<std::byte> logging_flags;
+  };
+
   BlockQueue(Context& context, const QueueSettings& settings);
   ~BlockQueue() override;
 
@@ -44,9 +51,8 @@ class BlockQueue final : public QueueScheduler::Task {
 
   // True if every request that the queue will complete has been published.
   bool is_idle() const;
-  // For a disabled and idle queue, which must then be destroyed. Returns the available index at
-  // which a successor resumes, or nothing if the ring was never opened.
-  std::optional<uint16_t> close_ring();
+  // For a disabled and idle queue, which must then be destroyed.
+  ClosedRing close_ring();
 
  private:
   struct Request {

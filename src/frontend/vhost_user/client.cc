@@ -28,8 +28,9 @@ bool has_reply(MessageType type) {
 
 Result<std::unique_ptr<Client>> Client::create_client(Options options) {
   const size_t queue_bytes = DriverQueue::compute_memory_bytes(options.queue_size);
-  return MemoryMapper()
-      .create_mapping("steadydisk-guest", options.data_bytes + options.queue_count * queue_bytes)
+  const size_t memory_bytes = options.data_bytes + options.queue_count * queue_bytes;
+  return (options.memory ? options.memory
+                         : MemoryMapper().create_mapping("steadydisk-guest", memory_bytes))
       .map([&](MappingPointer memory) {
         std::unique_ptr<Client> client(new Client(std::move(options), std::move(memory)));
         client->reset_device();
@@ -74,15 +75,24 @@ Result<> Client::connect_socket(const std::string& path) {
   if (!addresses) {
     return tl::unexpected(addresses.error());
   }
-  socket_ = FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  std::array<int, 2> channel{};
-  if (connect(socket_.get(), addresses->front().get_pointer(), addresses->front().size) != 0 ||
-      socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, channel.data()) != 0) {
+  FileDescriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  close_socket();
+  if (connect(connection.get(), addresses->front().get_pointer(), addresses->front().size) != 0) {
     return make_system_error(errno, "connect to", path);
+  }
+  return use_socket(std::move(connection));
+}
+
+Result<> Client::use_socket(FileDescriptor socket) {
+  socket_ = std::move(socket);
+  std::array<int, 2> channel{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, channel.data()) != 0) {
+    return make_system_error(errno, "create", "the back-end channel");
   }
   back_end_channel_ = FileDescriptor(channel[0]);
   const FileDescriptor remote_channel(channel[1]);
-  post_request(MessageType::kSetProtocolFeatures, kProtocolFeatures);
+  post_request(MessageType::kSetProtocolFeatures,
+               kProtocolFeatures | options_.extra_protocol_features);
   return send_request(MessageType::kSetBackEndChannel, {}, &remote_channel)
       .and_then([this](const Message&) { return send_request(MessageType::kSetOwner); })
       .and_then([this](const Message&) { return send_request(MessageType::kGetFeatures); })
@@ -105,7 +115,10 @@ Result<virtio_blk_config> Client::read_config() {
 
 bool Client::take_config_change() {
   const auto message = MessageReader().read_message(back_end_channel_);
-  return message && *message && (*message)->header.type == kConfigChangeMessage;
+  return message && *message && (*message)->header.type == kConfigChangeMessage &&
+         (((*message)->header.flags & kNeedsReplyFlag) == 0 ||
+          send_message(back_end_channel_, kConfigChangeMessage, kReplyFlag,
+                       get_object_bytes(uint64_t{0})));
 }
 
 Result<> Client::fetch_inflight_region() {
@@ -149,12 +162,14 @@ Result<> Client::start_queues() {
     post_request(MessageType::kSetRingBase, RingState{index, queue.load_used_index()});
     post_request(MessageType::kSetRingAddresses, addresses);
     post_request(MessageType::kSetRingKick, uint64_t{index}, &queue.get_kick_descriptor());
-    post_request(MessageType::kSetRingEnabled, RingState{index, 1});
     if (const auto reply = send_request(MessageType::kGetFeatures); !reply) {
       return tl::unexpected(reply.error());
     }
   }
-  return {};
+  for (uint32_t index = 0; index < queues_.size(); ++index) {
+    post_request(MessageType::kSetRingEnabled, RingState{index, 1});
+  }
+  return send_request(MessageType::kGetFeatures).map([](const Message&) {});
 }
 
 Result<std::vector<uint32_t>> Client::stop_queues() {

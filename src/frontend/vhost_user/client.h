@@ -20,6 +20,9 @@ class Client {
     uint16_t queue_size = 256;
     size_t data_bytes = 64 << 20;  // A multiple of 4096.
     uint64_t features = kDeviceFeatures;
+    uint64_t extra_protocol_features = 0;
+    // Of another device of the same guest, whose `data_bytes` must cover this device's queues.
+    MappingPointer memory;
     // Replaces each wait, for a back end on the caller's thread.
     std::function<void()> run_back_end;
   };
@@ -28,10 +31,13 @@ class Client {
 
   // A later connection keeps the queues and the inflight region.
   Result<> connect_socket(const std::string& path);
+  Result<> use_socket(FileDescriptor socket);
   void close_socket() { socket_ = FileDescriptor(); }
+  void close_back_end_channel() { back_end_channel_ = FileDescriptor(); }
   const FileDescriptor& get_socket() const { return socket_; }
 
   Result<virtio_blk_config> read_config();
+  // Also sends the reply, if the back end asks for one.
   bool take_config_change();
 
   Result<> start_queues();
@@ -43,6 +49,7 @@ class Client {
 
   // Guest memory starts at guest address zero with `data_bytes` for the caller's buffers.
   const SharedMapping& get_memory() const { return *memory_; }
+  const MappingPointer& share_memory() const { return memory_; }
   const SharedMapping& get_inflight_region() const { return *inflight_region_; }
   // Takes effect at the next start_queues(), which may be repeated while the queues run.
   Result<std::span<std::byte>> create_dirty_log();

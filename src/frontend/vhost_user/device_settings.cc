@@ -56,9 +56,11 @@ Result<> DeviceSettings::apply_device_message(Message& message) {
   switch (message.header.type) {
     case kSetOwner:
     case kResetOwner:
-    case kSetProtocolFeatures:
     case kSetConfig:  // Only the cache mode is writable, and every write is durable in both.
       return {};
+    case kSetProtocolFeatures:
+      return message.parse_payload<uint64_t>().map(
+          [this](uint64_t value) { protocol_features_ = value; });
     case kSetFeatures:
       return message.parse_payload<uint64_t>().map([this](uint64_t value) { set_features(value); });
     case kSetMemoryTable:
@@ -78,8 +80,9 @@ Result<> DeviceSettings::apply_device_message(Message& message) {
             .map([this](InflightRegion region) { inflight_region_ = std::move(region); });
       });
     case kSetBackEndChannel:
-      return message.take_descriptor().map(
-          [this](FileDescriptor socket) { back_end_channel_ = std::move(socket); });
+      return message.take_descriptor().map([this](FileDescriptor socket) {
+        back_end_channel_ = std::make_shared<FileDescriptor>(std::move(socket));
+      });
     default:
       return make_error(ErrorCode::kInvalidArgument, "the type is not supported");
   }
@@ -188,7 +191,7 @@ Result<QueueSettings> DeviceSettings::make_queue_settings(uint32_t queue_index) 
   queue.is_enabled = queue.kick &&
                      (queue.is_enabled || (features_ & kProtocolFeaturesFeature) == 0) &&
                      ((features_ & kLoggingFeature) == 0 || dirty_log_);
-  if (!queue.is_enabled || !inflight_region_) {
+  if (!queue.kick || !inflight_region_) {
     return queue;
   }
   return inflight_region_->get_log(queue_index, queue.layout.size).map([&](InflightLog log) {

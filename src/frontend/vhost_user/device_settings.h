@@ -34,7 +34,9 @@ class DeviceSettings {
   uint16_t finish_stop(uint32_t queue_index, std::optional<uint16_t> available_index);
 
   const MemoryMapper& get_mapper() const { return mapper_; }
-  const FileDescriptor& get_back_end_channel() const { return back_end_channel_; }
+  const std::shared_ptr<const GuestMemory>& get_memory() const { return memory_; }
+  uint64_t get_protocol_features() const { return protocol_features_; }
+  const SharedDescriptor& get_back_end_channel() const { return back_end_channel_; }
   const std::optional<InflightRegion>& get_inflight_region() const { return inflight_region_; }
   uint32_t get_queue_count() const { return queues_.size(); }
   // `is_enabled` is false unless the queue has all that it needs to take requests.
@@ -49,10 +51,11 @@ class DeviceSettings {
 
   MemoryMapper mapper_;
   uint64_t features_ = 0;
+  uint64_t protocol_features_ = 0;
   std::shared_ptr<const GuestMemory> memory_ = std::make_shared<GuestMemory>();
   MappingPointer dirty_log_;
   std::optional<InflightRegion> inflight_region_;
-  FileDescriptor back_end_channel_;
+  SharedDescriptor back_end_channel_;
   std::vector<QueueSettings> queues_;
 };
 

@@ -79,7 +79,9 @@ class FakeDirectory final : public VolumeDirectory {
     bool has_ended() const override { return token_ != directory_.token; }
     bool is_migrating() const override { return directory_.is_migrating; }
     void subscribe_to_resize(Callback<> callback) override { on_resize = std::move(callback); }
-    void record_clean_end() override { ++directory_.clean_end_count; }
+    Callback<> defer_clean_end() override {
+      return [&directory = directory_] { ++directory.clean_end_count; };
+    }
     void set_stall_cause(const std::string& cause) override { directory_.stall_cause = cause; }
 
     uint64_t get_size() const override { return directory_.bytes.size(); }
@@ -105,6 +107,7 @@ class FakeDirectory final : public VolumeDirectory {
     }
 
     // The back end uses none of these.
+    void record_clean_end() override {}
     void subscribe_to_end(Callback<>) override {}
     void submit_allocation_query(uint64_t, uint64_t, AllocationCallback,
                                  const IoOptions&) override {}

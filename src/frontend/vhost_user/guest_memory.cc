@@ -44,6 +44,13 @@ Result<> GuestMemory::remove_region(const RegionDescription& description) {
   return {};
 }
 
+std::vector<int> GuestMemory::list_files() const {
+  std::vector<int> files(regions_.size());
+  std::ranges::transform(regions_, files.begin(),
+                         [](const Region& region) { return region.mapping->file.get(); });
+  return files;
+}
+
 std::byte* GuestMemory::translate_user_range(uint64_t user_address, size_t size_bytes) const {
   for (const Region& region : regions_) {
     const uint64_t offset = user_address - region.user_address;

@@ -27,6 +27,8 @@ class GuestMemory {
   // Null stops the logging.
   void set_dirty_log(MappingPointer log) { dirty_log_ = std::move(log); }
   bool is_logging() const { return dirty_log_ != nullptr; }
+  // The file descriptor of each region.
+  std::vector<int> list_files() const;
 
   // Null unless one region holds the whole range.
   std::byte* translate_user_range(uint64_t user_address, size_t size_bytes) const;

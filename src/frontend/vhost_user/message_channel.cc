@@ -1,8 +1,12 @@
 #include "frontend/vhost_user/message_channel.h"
 
+#include <fcntl.h>
+#include <liburing.h>
 #include <poll.h>
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
 
 #include "posix/descriptor_passing.h"
 
@@ -28,6 +32,32 @@ Result<> send_message(const FileDescriptor& socket, MessageType type, uint32_t f
   std::vector<std::byte> bytes(sizeof(header) + payload.size());
   std::ranges::copy(payload, std::ranges::copy(get_object_bytes(header), bytes.begin()).out);
   return send_with_descriptors(socket, bytes, descriptors);
+}
+
+Result<> zero_memory_and_reply(const FileDescriptor& socket, std::span<std::byte> memory,
+                               RingState state) {
+  const struct {
+    MessageHeader header;
+    RingState payload;
+  } reply{{MessageType::kGetRingBase, kVersionFlag | kReplyFlag, sizeof(state)}, state};
+  const FileDescriptor zeros(open("/dev/zero", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  io_uring ring{};
+  if (const int result = zeros.is_valid() ? io_uring_queue_init(2, &ring, 0) : -errno; result < 0) {
+    return make_system_error(-result, "prepare", "the reply to a queue's stop");
+  }
+  // Neither operation blocks, so they run in order inside the submission. With a link, the second
+  // would be task work, which a fatal signal can cancel.
+  io_uring_prep_read(io_uring_get_sqe(&ring), zeros.get(), memory.data(), memory.size(), 0);
+  io_uring_prep_send(io_uring_get_sqe(&ring), socket.get(), &reply, sizeof(reply),
+                     MSG_DONTWAIT | MSG_NOSIGNAL);
+  std::array<io_uring_cqe*, 2> completions{};
+  const bool is_sent = io_uring_submit(&ring) == 2 &&
+                       io_uring_peek_batch_cqe(&ring, completions.data(), 2) == 2 &&
+                       completions[1]->res == sizeof(reply);
+  io_uring_queue_exit(&ring);
+  return is_sent ? Result<>()
+                 : make_error(ErrorCode::kUnavailable, "cannot answer the stop of queue_index={}",
+                              state.queue_index);
 }
 
 Result<std::optional<Message>> MessageReader::read_message(const FileDescriptor& socket) {

@@ -32,6 +32,10 @@ struct Message {
 // Fails if the socket's buffer is full, which a peer that awaits each reply never causes.
 Result<> send_message(const FileDescriptor& socket, MessageType type, uint32_t flags,
                       std::span<const std::byte> payload, std::span<const int> descriptors = {});
+// Zeroes `memory` and then sends the reply to kGetRingBase. Both happen in one system call, so the
+// process cannot die between them.
+Result<> zero_memory_and_reply(const FileDescriptor& socket, std::span<std::byte> memory,
+                               RingState state);
 
 class MessageReader {
  public:

@@ -5,7 +5,9 @@ namespace steadydisk::vhost_user {
 Server::Server(UringEventLoop& loop, VolumeDirectory& directory,
                std::filesystem::path socket_directory, const QueueScheduler::Limits& limits)
     : scheduler_(loop, limits),
-      context_{loop, directory, scheduler_, unmap_workers_},
+      owners_(loop, socket_directory),
+      exit_watcher_(loop),
+      context_{loop, directory, scheduler_, unmap_workers_, owners_, exit_watcher_},
       sockets_(loop, std::move(socket_directory),
                [this](const std::string& export_name, FileDescriptor socket) {
                  accept_connection(export_name, std::move(socket));
@@ -19,6 +21,9 @@ void Server::apply_change(const VolumeDirectory::AttachmentChange& change) {
   change.is_attached ? ++attachment_count : --attachment_count;
   sockets_.set_listening(change.export_name, change.is_attached, change.reference);
   sockets_.set_listening(volume, attachment_count > 0, change.reference);
+  if (!change.is_attached) {
+    owners_.remove_attachment(change.export_name);
+  }
   if (attachment_count == 0) {
     attachment_counts_.erase(volume);
   }

@@ -14,7 +14,7 @@ namespace steadydisk::vhost_user {
 // Serves each attachment of a directory on the socket of its token, and on its volume's plain path.
 class Server {
  public:
-  // Two suffice for a migration on one host. Each can map up to GuestMemory::kMaxMappedBytes.
+  // Each can map up to GuestMemory::kMaxMappedBytes.
   static constexpr size_t kMaxConnectionsPerSocket = 8;
 
   Server(UringEventLoop& loop, VolumeDirectory& directory, std::filesystem::path socket_directory,
@@ -26,6 +26,8 @@ class Server {
 
   WorkerPool unmap_workers_{"vhost-unmap", 1};
   QueueScheduler scheduler_;
+  OwnerTable owners_;
+  ExitWatcher exit_watcher_;
   Session::Context context_;
   std::multimap<std::string, std::optional<Session>> sessions_;  // By export name.
   std::map<std::string, size_t> attachment_counts_;  // By volume name, which can be reused.

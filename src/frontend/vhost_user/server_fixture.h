@@ -25,6 +25,9 @@ class ServerFixture : public testing::Test {
     STEADYDISK_CHECK(mkdtemp(socket_directory.data()) != nullptr);
     volume.bytes.resize(kDataBytes);
     restart_server();
+    // Makes this process the owner, so that no later start waits for a save.
+    client = make_client();
+    STEADYDISK_CHECK(client->connect_socket(get_path(get_token_name())) && client->read_config());
     client = start_client();
   }
   ~ServerFixture() override {
@@ -69,22 +72,19 @@ class ServerFixture : public testing::Test {
     set_attached(true);
   }
 
-  std::unique_ptr<Client> make_client(uint64_t features = kDeviceFeatures) {
-    const auto run_back_end = [this] {
+  std::unique_ptr<Client> make_client(Client::Options options = {.data_bytes = kDataBytes}) {
+    options.queue_count = 2;
+    options.queue_size = 16;
+    options.run_back_end = [this] {
       run_loop();
       if (on_client_wait) {
         on_client_wait();
       }
     };
-    return Client::create_client({.queue_count = 2,
-                                  .queue_size = 16,
-                                  .data_bytes = kDataBytes,
-                                  .features = features,
-                                  .run_back_end = run_back_end})
-        .value();
+    return Client::create_client(std::move(options)).value();
   }
   std::unique_ptr<Client> start_client(uint64_t features = kDeviceFeatures) {
-    auto started = make_client(features);
+    auto started = make_client({.data_bytes = kDataBytes, .features = features});
     connect_client(*started);
     return started;
   }

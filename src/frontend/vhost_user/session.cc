@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "uring/peer_process.h"
+
 namespace steadydisk::vhost_user {
 namespace {
 
@@ -13,6 +15,9 @@ constexpr uint64_t kProtocolFeatures = kMultiQueueProtocolFeature | kLogFileProt
                                        kConfigProtocolFeature | kInflightProtocolFeature;
 constexpr int kMaxMessagesPerIteration = 8;
 constexpr Duration kReopenInterval = 1s;
+// Of a save or of another device's check. After kMaxAdmissionDelay, it is kReopenInterval.
+constexpr Duration kPollInterval = 500us;
+constexpr Duration kMaxAdmissionDelay = 5s;
 // Once QEMU before 9.1 has lost a connection with its device stopped, it reconnects without a
 // handshake.
 constexpr Duration kSilenceTimeout = 5s;
@@ -26,13 +31,18 @@ Session::Session(Context& context, FileDescriptor socket, std::string export_nam
     : context_(context),
       socket_(std::make_shared<FileDescriptor>(std::move(socket))),
       export_name_(std::move(export_name)),
+      process_(identify_peer_process(*socket_)),
       on_finished_(std::move(on_finished)),
       settings_(MemoryMapper(&context.unmap_workers)),
       socket_watch_(context.loop, socket_, [this] { read_messages(); }),
       continuation_timer_(context.loop) {
   if (const Result<> opened = open_export(export_name_); !opened) {
     log_warning("refusing the client: " + opened.error().message);
+  } else if (is_plain_name(export_name_)) {
+    on_clean_end_ = export_->defer_clean_end();
   }
+  // An owner whose guest is paused may reconnect without a message.
+  std::ignore = claim_attachment(/*is_new_device=*/false);
   silence_timer_.start(kSilenceTimeout, [this] {
     is_silent_ = true;
     log_warning(kSilenceText);
@@ -59,8 +69,8 @@ Result<> Session::open_export(const std::string& name) {
 
 void Session::read_messages() {
   for (int count = 0; count < kMaxMessagesPerIteration; ++count) {
-    Result<> result = finish_stop();
-    if (result && stopping_index_) {
+    Result<> result = finish_stop().and_then([this] { return send_config(); });
+    if (result && (stopping_index_ || config_request_)) {
       return;
     }
     auto message = result.and_then([this] { return reader_.read_message(*socket_); });
@@ -82,7 +92,6 @@ Result<> Session::process_message(Message& message) {
     update_alarm();
   }
   const MessageType type = message.header.type;
-  is_starting_ |= queues_.empty() && (type == kGetInflightRegion || type == kSetInflightRegion);
   return handle_message(message).map_error([type](const Error& error) {
     return Error{error.code,
                  fmt::format("message_type={}: {}", static_cast<uint32_t>(type), error.message)};
@@ -109,7 +118,8 @@ Result<> Session::handle_message(Message& message) {
     case kGetMaxMemoryRegions:
       return send_number(GuestMemory::kMaxRegionCount);
     case kGetConfig:
-      return send_config(message);
+      config_request_ = std::move(message);
+      return {};
     case kGetInflightRegion:
       return message.parse_payload<InflightDescription>().and_then(
           [this](const InflightDescription& request) { return send_inflight_region(request); });
@@ -129,7 +139,16 @@ Result<> Session::handle_message(Message& message) {
   }
   if (type == kSetInflightRegion) {
     check_inflight_token();
-  } else if (type == kAddMemoryRegion) {
+  } else if (type == kSetBackEndChannel) {
+    channel_.emplace(context_.loop, settings_.get_back_end_channel(), *socket_,
+                     [this] { poll_admission(); });
+    has_started_with_channel_ = false;
+  } else if (type == kSetMemoryTable && export_ && queues_.empty()) {
+    // This is the last message of a start whose reply QEMU 7.2 awaits.
+    if (Result<> begun = begin_migration_check(); !begun) {
+      return begun;
+    }
+  } else if (type == kAddMemoryRegion && !migration_check_) {
     // QEMU replaces a region by removing it first, which may have halted the queues.
     set_halt_cause("");
   }
@@ -139,13 +158,39 @@ Result<> Session::handle_message(Message& message) {
   });
 }
 
-Result<> Session::send_config(Message& message) {
+Result<bool> Session::claim_attachment(bool is_new_device) {
+  if (owner_claim_) {
+    return true;
+  }
+  if (!export_ || export_->has_ended()) {
+    return make_error(ErrorCode::kFenced, "its attachment has ended");
+  }
+  return context_.owners
+      .claim_attachment(append_export_token(get_plain_name(export_name_), export_->get_token()),
+                        process_, is_new_device)
+      .map([this](std::shared_ptr<void> claim) {
+        owner_claim_ = std::move(claim);
+        return owner_claim_ != nullptr;
+      });
+}
+
+Result<> Session::send_config() {
+  if (!config_request_) {
+    return {};
+  }
+  const Result<bool> is_owner = claim_attachment(/*is_new_device=*/queues_.empty());
+  if (!is_owner.value_or(true)) {
+    continuation_timer_.start(kPollInterval, [this] { read_messages(); });
+    return {};
+  }
+  Message message = *std::exchange(config_request_, std::nullopt);
   const auto header = message.parse_payload<ConfigHeader>();
   if (!header) {
     return tl::unexpected(header.error());
   }
   // The empty reply makes a new QEMU exit. One that only reconnects does not ask.
-  if (!export_) {
+  if (!is_owner) {
+    log_warning("refusing the client: " + is_owner.error().message);
     return send_message(*socket_, kGetConfig, kReplyFlag, {});
   }
   reported_size_ = export_->get_size();
@@ -177,6 +222,8 @@ void Session::check_inflight_token() {
   }
   queues_.clear();
   queue_context_.reset();
+  migration_check_.reset();
+  owner_claim_.reset();
   export_.reset();
   const std::string name = append_export_token(get_plain_name(export_name_), token);
   reopen_export(name);
@@ -201,11 +248,12 @@ void Session::reopen_export(const std::string& name) {
 
 Result<> Session::update_queues(std::optional<uint32_t> changed_index) {
   const uint32_t end_index = changed_index ? *changed_index + 1 : settings_.get_queue_count();
-  for (uint32_t index = changed_index.value_or(0); export_ && index < end_index; ++index) {
+  for (uint32_t index = changed_index.value_or(0); index < end_index; ++index) {
     Result<> result = settings_.make_queue_settings(index).and_then([&](const auto& settings) {
+      flag_unserved_ring(index, settings);
       if (const auto queue = queues_.find(index); queue != queues_.end()) {
         queue->second.update_settings(settings);
-      } else if (settings.is_enabled) {
+      } else if (export_ && settings.is_enabled) {
         return start_queue(index, settings);
       }
       return Result<>();
@@ -218,21 +266,91 @@ Result<> Session::update_queues(std::optional<uint32_t> changed_index) {
 }
 
 Result<> Session::start_queue(uint32_t index, const QueueSettings& settings) {
-  is_starting_ = false;
+  if (Result<> checked = queues_.empty() ? check_rings() : Result<>(); !checked) {
+    return checked;
+  }
   queues_.try_emplace(index, *queue_context_, settings)
-      .first->second.set_halted(!halt_cause_.empty());
+      .first->second.set_halted(migration_check_ || !halt_cause_.empty());
   if (queues_.size() == 1) {
-    announce_size();
+    has_started_with_channel_ = channel_.has_value();
+    poll_admission();
   }
   // QEMU has dropped the dirty log of the previous connection without reading it.
   return std::exchange(has_started_queue_, true) ? Result<>() : settings.memory->mark_all_dirty();
+}
+
+// The last device that stops decides whether QEMU reads the dirty log, which all devices share.
+void Session::flag_unserved_ring(uint32_t index, const QueueSettings& settings) {
+  if ((export_ && halt_cause_.empty()) || !settings.is_enabled || !settings.memory->is_logging()) {
+    return;
+  }
+  if (auto ring = SplitRing::map_ring(settings.memory, settings.layout);
+      ring && !ring->needs_recovery()) {
+    ring->set_needs_recovery(true);
+    flagged_rings_.insert_or_assign(index, std::move(*ring));
+  }
+}
+
+Result<> Session::begin_migration_check() {
+  migration_check_.reset();
+  return MigrationCheck::begin_check(settings_.get_memory(), export_->get_token())
+      .map([this](std::unique_ptr<MigrationCheck> check) { migration_check_ = std::move(check); });
+}
+
+// QEMU sets up all rings of a device before it enables one.
+Result<> Session::check_rings() {
+  bool is_stale = false;
+  is_first_start_ = true;
+  start_time_ = context_.loop.get_time();
+  for (uint32_t index = 0; index < settings_.get_queue_count(); ++index) {
+    const auto queue = settings_.make_queue_settings(index);
+    if (queue && queue->kick) {
+      const auto ring = SplitRing::map_ring(queue->memory, queue->layout);
+      is_stale |= ring && Virtqueue::has_stale_memory(*ring, queue->inflight_log);
+      is_first_start_ &= !(queue->inflight_log && queue->inflight_log->has_started());
+    }
+  }
+  needs_barrier_ = is_first_start_ && channel_ &&
+                   (settings_.get_protocol_features() & kReplyAckProtocolFeature) != 0;
+  return (migration_check_ ? Result<>() : begin_migration_check()).and_then([&] {
+    return migration_check_->record_result(is_stale);
+  });
+}
+
+void Session::poll_admission() {
+  if (!migration_check_ || queues_.empty()) {
+    return;
+  }
+  const Result<bool> is_admitted =
+      claim_attachment(/*is_new_device=*/false).and_then([this](bool is_owner) -> Result<bool> {
+        if (!is_owner || !is_first_start_) {
+          return is_owner;
+        }
+        // QEMU replies from its main loop, and so after it has started all devices of its guest.
+        if (std::exchange(needs_barrier_, false)) {
+          channel_->send_config_change(/*needs_reply=*/true);
+        }
+        return channel_ && channel_->is_awaiting_reply() ? false : migration_check_->poll_results();
+      });
+  if (!is_admitted) {
+    handle_queue_failure(is_admitted.error());
+  } else if (*is_admitted) {
+    migration_check_.reset();
+    set_halt_cause("");
+    announce_size();
+  } else if (context_.loop.get_time() < start_time_ + kMaxAdmissionDelay) {
+    admission_timer_.start(kPollInterval, [this] { poll_admission(); });
+  } else {
+    set_halt_cause("its start waits for QEMU or for another disk of the guest");
+    admission_timer_.start(kReopenInterval, [this] { poll_admission(); });
+  }
 }
 
 Result<> Session::finish_stop() {
   if (!stopping_index_) {
     return {};
   }
-  std::optional<uint16_t> available_index;
+  BlockQueue::ClosedRing ring;
   if (const auto queue = queues_.find(*stopping_index_); queue != queues_.end()) {
     if (is_closed_by_peer(*socket_)) {
       return make_error(ErrorCode::kUnavailable, "the peer has closed the connection");
@@ -240,15 +358,22 @@ Result<> Session::finish_stop() {
     if (!queue->second.is_idle()) {
       return {};
     }
-    available_index = queue->second.close_ring();
+    ring = queue->second.close_ring();
     queues_.erase(queue);
     if (queues_.empty()) {
       set_halt_cause("");
     }
   }
   const uint32_t index = *std::exchange(stopping_index_, std::nullopt);
-  const RingState state{index, settings_.finish_stop(index, available_index)};
-  return send_message(*socket_, kGetRingBase, kReplyFlag, get_object_bytes(state));
+  const auto flagged_ring = flagged_rings_.extract(index);
+  if (flagged_ring && !ring.available_index) {
+    ring.logging_flags = flagged_ring.mapped().get_used_flags();
+  }
+  const RingState state{index, settings_.finish_stop(index, ring.available_index)};
+  // QEMU reads the dirty log for the last time only if it gets this reply.
+  return ring.logging_flags.empty()
+             ? send_message(*socket_, kGetRingBase, kReplyFlag, get_object_bytes(state))
+             : zero_memory_and_reply(*socket_, ring.logging_flags, state);
 }
 
 // The connection stays open, since QEMU would reconnect and present the same queue again.
@@ -260,7 +385,7 @@ void Session::handle_queue_failure(const Error& error) {
 void Session::set_halt_cause(std::string cause) {
   halt_cause_ = std::move(cause);
   for (auto& [index, queue] : queues_) {
-    queue.set_halted(!halt_cause_.empty());
+    queue.set_halted(migration_check_ || !halt_cause_.empty());
   }
   update_alarm();
 }
@@ -280,20 +405,24 @@ void Session::update_alarm() {
 
 // QEMU ignores this message while the device is stopped, and keeps its size at a reconnection.
 void Session::announce_size() {
-  if (!queues_.empty() && reported_size_ != export_->get_size()) {
-    // A full channel already holds an announcement.
-    std::ignore = send_message(settings_.get_back_end_channel(), kConfigChangeMessage, 0, {});
+  if (channel_ && !queues_.empty() && !migration_check_ && reported_size_ != export_->get_size()) {
+    channel_->send_config_change(/*needs_reply=*/false);
   }
 }
 
 void Session::close_connection(const Error& error) {
-  const bool is_clean = is_closed_by_peer(*socket_);
-  if (!is_clean || error.code == ErrorCode::kInvalidArgument) {
+  if (!is_closed_by_peer(*socket_) || error.code == ErrorCode::kInvalidArgument) {
     context_.connection_warning.log_warning(
         context_.loop.get_time(),
         fmt::format("vhost-user export={}: closing a connection: {}", export_name_, error.message));
-  } else if (export_ && !is_starting_) {
-    export_->record_clean_end();
+  }
+  // QEMU reconnects after any close, also its own, unless it has removed the device. After a start,
+  // only that removal closes the channel first.
+  if (on_clean_end_ && has_started_with_channel_ && queues_.empty() &&
+      channel_->has_closed_first()) {
+    on_clean_end_();
+  } else if (on_clean_end_) {
+    context_.exit_watcher.watch_peer(export_name_, *socket_, std::move(on_clean_end_));
   }
   std::exchange(on_finished_, nullptr)();
 }

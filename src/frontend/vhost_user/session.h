@@ -5,8 +5,12 @@
 #include <optional>
 #include <string>
 
+#include "frontend/vhost_user/back_end_channel.h"
 #include "frontend/vhost_user/block_queue.h"
 #include "frontend/vhost_user/device_settings.h"
+#include "frontend/vhost_user/exit_watcher.h"
+#include "frontend/vhost_user/migration_check.h"
+#include "frontend/vhost_user/owner_table.h"
 #include "io/throttled_warning.h"
 
 namespace steadydisk::vhost_user {
@@ -21,6 +25,8 @@ class Session {
     VolumeDirectory& directory;
     QueueScheduler& scheduler;
     WorkerPool& unmap_workers;
+    OwnerTable& owners;
+    ExitWatcher& exit_watcher;
     ThrottledWarning connection_warning;
   };
 
@@ -33,12 +39,19 @@ class Session {
   void read_messages();
   Result<> process_message(Message& message);
   Result<> handle_message(Message& message);
-  Result<> send_config(Message& message);
+  // False until the peer is the attachment's saved owner.
+  Result<bool> claim_attachment(bool is_new_device);
+  // Answers `config_request_` unless its claim is pending.
+  Result<> send_config();
   Result<> send_inflight_region(InflightDescription description);
   void check_inflight_token();
   void reopen_export(const std::string& name);
   Result<> update_queues(std::optional<uint32_t> changed_index);
   Result<> start_queue(uint32_t index, const QueueSettings& settings);
+  void flag_unserved_ring(uint32_t index, const QueueSettings& settings);
+  Result<> begin_migration_check();
+  Result<> check_rings();
+  void poll_admission();
   // Answers kGetRingBase if its queue is idle.
   Result<> finish_stop();
   void handle_queue_failure(const Error& error);
@@ -51,25 +64,37 @@ class Session {
   Context& context_;
   SharedDescriptor socket_;
   std::string export_name_;
+  ClientAddress process_;
   Callback<> on_finished_;
   MessageReader reader_;
   DeviceSettings settings_;
-  std::optional<uint32_t> stopping_index_;  // No message is read until this queue has stopped.
+  // No message is read while either awaits its reply.
+  std::optional<uint32_t> stopping_index_;
+  std::optional<Message> config_request_;
   std::optional<uint64_t> reported_size_;
   bool has_owner_ = false;
   bool has_started_queue_ = false;
-  // QEMU closes the connection and reconnects if a start fails, which a guest can provoke.
-  bool is_starting_ = false;
+  bool has_started_with_channel_ = false;
   bool is_silent_ = false;
-  std::string halt_cause_;  // Empty unless the queues are halted.
+  std::string halt_cause_;  // Empty unless the queues have failed.
   ThrottledWarning warning_;
 
   std::unique_ptr<Volume> export_;  // Null for a client that may be a former one.
+  Callback<> on_clean_end_;         // Null unless the plain name was admitted.
+  std::shared_ptr<void> owner_claim_;
+  // Exists from the beginning of a start until its admission, and halts the queues.
+  std::unique_ptr<MigrationCheck> migration_check_;
+  bool is_first_start_ = false;  // No back end has served these rings in this front end.
+  bool needs_barrier_ = false;
+  Instant start_time_;
+  std::optional<BackEndChannel> channel_;
   std::optional<BlockQueue::Context> queue_context_;
-  std::map<uint32_t, BlockQueue> queues_;  // The started ones.
+  std::map<uint32_t, BlockQueue> queues_;        // The started ones.
+  std::map<uint32_t, SplitRing> flagged_rings_;  // By flag_unserved_ring().
   DescriptorWatch socket_watch_;
   Timer continuation_timer_;
   Timer silence_timer_{context_.loop};
+  Timer admission_timer_{context_.loop};
   Timer reopen_timer_{context_.loop};
 };
 

@@ -107,25 +107,12 @@ TEST_F(SessionTest, ClientResumesOnceItsAttachmentAdmitsClientsAgain) {
   EXPECT_THAT(list_pending_slots(), ElementsAre(3));
 }
 
-TEST_F(SessionTest, ClientsOwnCloseIsCleanAlsoDuringAStop) {
+TEST_F(SessionTest, CloseDuringAStopReleasesTheExport) {
   submit_requests(kWrite, {0});
   ASSERT_TRUE(send_message(client->get_socket(), kGetRingBase, 0, get_object_bytes(RingState{})));
   run_loop();
   client->close_socket();
   run_loop();
-  EXPECT_EQ(volume.clean_end_count, 1);
-  EXPECT_EQ(volume.get_handle_count(), 0U);
-}
-
-TEST_F(SessionTest, CloseDuringAStartIsUnclean) {
-  ASSERT_TRUE(client->stop_queues());
-  ASSERT_TRUE(
-      send_message(client->get_socket(), kGetInflightRegion, 0,
-                   get_object_bytes(InflightDescription{.queue_count = 1, .queue_size = 16})));
-  run_loop();
-  client->close_socket();
-  run_loop();
-  EXPECT_EQ(volume.clean_end_count, 0);
   EXPECT_EQ(volume.get_handle_count(), 0U);
 }
 
@@ -235,7 +222,8 @@ TEST_F(ServerTest, SocketsExistOnlyWhileTheVolumeIsAttached) {
   };
   EXPECT_THAT((std::array{get_mode("disk"), get_mode(get_token_name())}), Each(S_IFSOCK | 0600));
   set_attached(false);
-  EXPECT_TRUE(std::filesystem::is_empty(socket_directory));
+  EXPECT_THAT((std::array{get_mode("disk"), get_mode(get_token_name())}), Each(0));
+  run_until([&] { return std::filesystem::is_empty(socket_directory); });
   ASSERT_EQ(chmod(socket_directory.c_str(), 02750), 0);
   set_attached(true);
   EXPECT_EQ(get_mode("disk"), S_IFSOCK | 0660U);

@@ -39,6 +39,9 @@ class SplitRing {
 
   bool needs_recovery() const;
   void set_needs_recovery(bool needs_recovery);
+  std::span<std::byte> get_used_flags() const {
+    return {used_ + kRingFlagsOffset, sizeof(uint16_t)};
+  }
 
   // Marks the used ring dirty if it has changed since the last call.
   Result<> log_changes();

@@ -16,11 +16,8 @@ Virtqueue::Virtqueue(SplitRing ring, uint16_t size, std::optional<InflightLog> l
 Result<Virtqueue> Virtqueue::open_queue(SplitRing ring, uint16_t size,
                                         std::optional<InflightLog> log) {
   const bool needs_recovery = ring.needs_recovery();
-  if (needs_recovery && !(log && log->has_started())) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "the guest was migrated or saved while its gateway was down or fenced, so its "
-        "memory may lack completed requests: restart the guest");
+  if (has_stale_memory(ring, log)) {
+    return make_error(ErrorCode::kFailedPrecondition, "{}", kStaleMemoryText);
   }
   const auto entries = log ? log->recover_entries(ring, size) : std::vector<InflightLog::Entry>();
   if (!entries) {
@@ -89,8 +86,11 @@ void Virtqueue::set_logging(bool is_logging) {
 // overtaken an unpublished head. During a migration, QEMU also drops the dirty log of a back end
 // that disconnects.
 bool Virtqueue::compute_needs_recovery() const {
-  return is_logging_ ||
-         (has_unpublished_heads() && slots_[get_oldest_head()].sequence <= max_published_sequence_);
+  return is_logging_ || has_reordered_completions();
+}
+
+bool Virtqueue::has_reordered_completions() const {
+  return has_unpublished_heads() && slots_[get_oldest_head()].sequence <= max_published_sequence_;
 }
 
 bool Virtqueue::publish_completions(bool is_ordered) {

@@ -12,6 +12,13 @@ namespace steadydisk::vhost_user {
 // inflight log. It does no I/O. A failed call changes nothing.
 class Virtqueue {
  public:
+  static constexpr const char* kStaleMemoryText =
+      "the guest was migrated or saved while its gateway was down or fenced, so its memory may "
+      "lack completed requests: restart the guest in a new QEMU process";
+
+  static bool has_stale_memory(const SplitRing& ring, const std::optional<InflightLog>& log) {
+    return ring.needs_recovery() && !(log && log->has_started());
+  }
   // `log` is empty if the front end does not keep an inflight region.
   static Result<Virtqueue> open_queue(SplitRing ring, uint16_t size,
                                       std::optional<InflightLog> log);
@@ -20,6 +27,8 @@ class Virtqueue {
   uint16_t get_used_index() const { return used_index_; }
   // Includes the heads that await their resubmission.
   bool has_unpublished_heads() const { return get_oldest_head() != size_; }
+  // Whether a published completion has overtaken an unpublished head.
+  bool has_reordered_completions() const;
   bool has_resubmissions() const { return next_resubmitted_head_ != size_; }
 
   // The heads that an earlier process has left come first, in their original order. After nothing

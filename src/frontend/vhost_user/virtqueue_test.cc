@@ -153,7 +153,18 @@ TEST_F(VirtqueueTest, DestinationResumesTheRequestsOfAFencedSource) {
   EXPECT_THAT(client->stop_queues().value(), ElementsAre(1, 0));
   volume.token = token;
   start_destination();
+  run_until([&] { return !volume.requests.empty(); });  // Its owner is saved first.
   EXPECT_THAT(list_pending_slots(), ElementsAre(1, 2));
+}
+
+TEST_F(VirtqueueTest, HaltedDeviceHasTheFlagFromTheStartOfLoggingUntilItsStop) {
+  submit_requests(kRead, {0});
+  reattach_volume();
+  std::byte* flags = get_pointer(get_addresses().used_user_address);
+  start_logging();
+  EXPECT_EQ(load_shared<uint16_t>(flags), SplitRing::kNeedsRecoveryFlag);
+  ASSERT_TRUE(client->stop_queues());
+  EXPECT_EQ(load_shared<uint16_t>(flags), 0);
 }
 
 TEST_F(VirtqueueTest, RestartDuringAMigrationMarksAllMemoryDirty) {

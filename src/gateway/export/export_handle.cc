@@ -107,6 +107,19 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   bool is_read_only() const override { return session_->is_snapshot(); }
   void subscribe_to_resize(Callback<> on_resize) override { on_resize_ = std::move(on_resize); }
 
+  Callback<> defer_clean_end() override {
+    const std::shared_ptr<bool> is_clean(
+        new bool(false), [&context = session_->context_,
+                          usages = std::exchange(plain_name_usages_, {})](const bool* value) {
+          for (const PlainNameTable::UsagePointer& usage : usages) {
+            PlainNameTable::remove_connection(*usage, *value);
+          }
+          delete value;
+          context.on_change();
+        });
+    return [is_clean] { *is_clean = true; };
+  }
+
   std::vector<std::string> list_base_names() const override {
     std::vector<std::string> names;
     for (const proto::SnapshotExport& snapshot : session_->assignment_->header.snapshots()) {

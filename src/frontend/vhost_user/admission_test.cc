@@ -1,0 +1,246 @@
+// Which front ends are served, and which of their ends are clean.
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/ptrace.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+
+#include "frontend/vhost_user/server_fixture.h"
+#include "uring/socket_address.h"
+
+namespace steadydisk::vhost_user {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr uint32_t kWrite = VIRTIO_BLK_T_OUT;
+
+std::array<FileDescriptor, 2> create_socket_pair() {
+  std::array<int, 2> sockets{};
+  STEADYDISK_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) == 0);
+  return {FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
+}
+
+// A child process that connects sockets for the test, and so is their peer for the server.
+class PeerProcess {
+ public:
+  explicit PeerProcess(const std::string& path) {
+    const SocketAddress address = resolve_address("unix:" + path, NameLookup::kForbidden)->front();
+    auto sockets = create_socket_pair();
+    process_id_ = fork();
+    STEADYDISK_CHECK(process_id_ >= 0);
+    if (process_id_ != 0) {
+      socket_ = std::move(sockets[0]);
+      return;
+    }
+    const FileDescriptor parent(dup2(sockets[1].get(), STDIN_FILENO));
+    close_range(STDERR_FILENO + 1, ~0U, 0);
+    for (char byte = 0; read(parent.get(), &byte, 1) == 1;) {
+      const FileDescriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+      STEADYDISK_CHECK(connect(connection.get(), address.get_pointer(), address.size) == 0 &&
+                       send_message(parent, {}, 0, {}, std::array{connection.get()}));
+    }
+    _exit(0);
+  }
+  ~PeerProcess() {
+    socket_ = FileDescriptor();
+    waitpid(process_id_, nullptr, 0);
+  }
+
+  void connect_client(Client& client) {
+    shutdown(client.get_socket().get(), SHUT_RDWR);
+    pollfd entry{.fd = socket_.get(), .events = POLLIN};
+    ASSERT_TRUE(write(socket_.get(), "", 1) == 1 && TEMP_FAILURE_RETRY(poll(&entry, 1, -1)) == 1);
+    ASSERT_TRUE(client.use_socket(
+        MessageReader().read_message(socket_).value().value().take_descriptor().value()));
+  }
+
+ private:
+  pid_t process_id_ = 0;
+  FileDescriptor socket_;
+};
+
+class OwnerTest : public ServerFixture {
+ protected:
+  OwnerTest() {
+    client = make_client();
+    process->connect_client(*client);
+    STEADYDISK_CHECK(client->read_config() && client->start_queues());
+  }
+
+  std::optional<PeerProcess> process{get_path()};
+};
+
+TEST_F(OwnerTest, SecondProcessIsRefusedWhileTheOwnerIsConnected) {
+  const auto second_client = make_client();
+  ASSERT_TRUE(second_client->connect_socket(get_path()));
+  EXPECT_FALSE(second_client->read_config());
+  EXPECT_THAT(log.str(), HasSubstr("an attachment serves one process"));
+  EXPECT_EQ(execute_request({.data = {0, 512}}).status, VIRTIO_BLK_S_OK);
+}
+
+TEST_F(OwnerTest, SourceRepeatsNoWriteOnceADestinationHasUsedItsAttachment) {
+  submit_requests(kWrite, {3});
+  restart_server();
+  const auto source = std::exchange(client, make_client());
+  ASSERT_TRUE(client->connect_socket(get_path()) && client->read_config() &&
+              client->start_queues());
+  submit_requests(kWrite, {4});
+
+  restart_server();
+  process->connect_client(*source);
+  ASSERT_TRUE(source->start_queues());
+  EXPECT_THAT(volume.stall_cause, HasSubstr("an attachment serves one process"));
+  connect_client(*client);
+  EXPECT_THAT(list_pending_slots(), ElementsAre(4));
+}
+
+TEST_F(OwnerTest, ProcessThatCannotBeSavedIsRefused) {
+  const std::string path = fmt::format("{}/{:016x}.owner", socket_directory, volume.token);
+  ASSERT_TRUE(std::filesystem::remove(path) && std::filesystem::create_directory(path));
+  process.reset();
+  client->close_socket();
+  run_loop();
+  ASSERT_TRUE(client->connect_socket(get_path()));
+  EXPECT_FALSE(client->read_config());
+  EXPECT_THAT(log.str(), HasSubstr(path));
+  std::filesystem::remove(path);
+  EXPECT_TRUE(client->read_config());
+}
+
+TEST_F(OwnerTest, CloseIsCleanOnlyOnceTheProcessHasExited) {
+  ASSERT_TRUE(client->stop_queues());
+  shutdown(client->get_socket().get(), SHUT_RDWR);
+  client->close_back_end_channel();
+  run_loop();
+  EXPECT_EQ(volume.get_handle_count(), 0U);
+  EXPECT_EQ(volume.clean_end_count, 0);
+  process.reset();
+  run_loop();
+  EXPECT_EQ(volume.clean_end_count, 1);
+}
+
+TEST_F(OwnerTest, CloseAfterTheExitIsClean) {
+  process.reset();
+  client.reset();
+  run_loop();
+  EXPECT_EQ(volume.clean_end_count, 1);
+}
+
+TEST_F(OwnerTest, CloseAfterAHotUnplugIsClean) {
+  ASSERT_TRUE(client->stop_queues());
+  client->close_back_end_channel();
+  shutdown(client->get_socket().get(), SHUT_RDWR);
+  run_loop();
+  EXPECT_EQ(volume.clean_end_count, 1);
+}
+
+// A migrated guest whose first disk has a write in its ring. Its second is on another gateway.
+class MigrationCheckTest : public ServerFixture {
+ protected:
+  MigrationCheckTest() {
+    client = make_client(
+        {.data_bytes = kDataBytes, .extra_protocol_features = kReplyAckProtocolFeature});
+    submit_requests(kWrite, {3});
+    second_client = make_client({.data_bytes = kDataBytes / 2, .memory = client->share_memory()});
+    second_volume.on_attachment_change(
+        {append_export_token("second", ++second_volume.token), true});
+    run_until([&] { return second_client->connect_socket(get_path("second")).has_value(); });
+  }
+
+  void set_logging_flag(Client& target) {
+    store_shared<uint16_t>(get_pointer(target.get_queue(1).get_addresses().used_user_address),
+                           SplitRing::kNeedsRecoveryFlag);
+  }
+  // QEMU does so once it has started all devices.
+  void answer_back_end() {
+    client->take_config_change();
+    run_loop();
+  }
+  void expect_guest_refused() {
+    run_until([&] { return !volume.stall_cause.empty() || !volume.requests.empty(); });
+    EXPECT_THAT(list_pending_slots(), IsEmpty());
+    EXPECT_THAT(volume.stall_cause, HasSubstr("restart the guest"));
+  }
+
+  FakeDirectory second_volume;
+  std::optional<Server> second_server{std::in_place, *loop, second_volume, socket_directory};
+  std::unique_ptr<Client> second_client;
+};
+
+TEST_F(MigrationCheckTest, GuestIsServedOnceAllOfItsDevicesHaveStarted) {
+  connect_client(*client);
+  ASSERT_TRUE(second_client->start_queues());
+  EXPECT_THAT(list_pending_slots(), IsEmpty());
+  answer_back_end();
+  EXPECT_THAT(list_pending_slots(), ElementsAre(3));
+}
+
+TEST_F(MigrationCheckTest, LaterQueueRefusesTheEarlierOne) {
+  set_logging_flag(*client);
+  connect_client(*client);
+  answer_back_end();
+  expect_guest_refused();
+}
+
+TEST_F(MigrationCheckTest, LaterDiskRefusesTheEarlierOneAcrossRestartsAndResets) {
+  set_logging_flag(*second_client);
+  connect_client(*client);
+  ASSERT_TRUE(second_client->start_queues());
+  answer_back_end();
+  expect_guest_refused();
+
+  second_server.reset();
+  restart_server();
+  volume.stall_cause.clear();
+  client->reset_device();
+  submit_requests(kWrite, {4});
+  connect_client(*client);
+  answer_back_end();
+  expect_guest_refused();
+}
+
+TEST_F(MigrationCheckTest, GuestWaitsForAGatewayThatHasOnlyReadTheMemoryTable) {
+  const struct {
+    RegionListHeader header;
+    RegionDescription region;
+  } table{{.region_count = 1}, {.size_bytes = client->get_memory().bytes.size()}};
+  ASSERT_TRUE(second_client->send_request(MessageType::kSetMemoryTable, get_object_bytes(table),
+                                          &client->get_memory().file));
+  connect_client(*client);
+  answer_back_end();
+  EXPECT_THAT(list_pending_slots(), IsEmpty());
+  ASSERT_TRUE(second_client->start_queues());
+  run_until([&] { return !volume.requests.empty(); });
+}
+
+// A signal can end a process at any boundary of a system call.
+TEST(StopReplyTest, FlagAndReplyChangeInTheSameSystemCall) {
+  const MappingPointer memory = MemoryMapper().create_mapping("flag", 1).value();
+  memory->bytes[0] = std::byte{1};
+  const auto sockets = create_socket_pair();
+  const pid_t child = fork();
+  ASSERT_GE(child, 0);
+  if (child == 0) {
+    const bool is_sent = ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) == 0 && raise(SIGSTOP) == 0 &&
+                         zero_memory_and_reply(sockets[0], memory->bytes, {1, 7});
+    _exit(is_sent ? 0 : 1);
+  }
+  int status = 0;
+  while (waitpid(child, &status, 0) == child && WIFSTOPPED(status)) {
+    pollfd entry{.fd = sockets[1].get(), .events = POLLIN};
+    EXPECT_EQ(memory->bytes[0] == std::byte{0}, poll(&entry, 1, 0) == 1);
+    ptrace(PTRACE_SYSCALL, child, nullptr, nullptr);
+  }
+  ASSERT_EQ(status, 0);
+  const Message reply = MessageReader().read_message(sockets[1]).value().value();
+  EXPECT_EQ(reply.parse_payload<RingState>().value().value, 7U);
+}
+
+}  // namespace
+}  // namespace steadydisk::vhost_user

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/client_address.h"
+#include "uring/uring_event_loop.h"
+#include "uring/worker_pool.h"
+
+namespace steadydisk::vhost_user {
+
+// An attachment serves only its owner: the last process that has created a device for it. So a
+// migration's paused source cannot repeat a write over its destination's. Each owner is in a file
+// before it is served, and so outlives the gateway's process.
+class OwnerTable {
+ public:
+  // Blocks to read the files.
+  OwnerTable(UringEventLoop& loop, std::filesystem::path directory);
+
+  // `export_name` has a token. The owner does not change while the result exists. After null,
+  // repeat the call.
+  Result<std::shared_ptr<void>> claim_attachment(const std::string& export_name,
+                                                 const ClientAddress& process, bool is_new_device);
+  void remove_attachment(const std::string& export_name);
+
+ private:
+  struct Entry {
+    std::optional<ClientAddress> owner;
+    std::weak_ptr<void> claim;
+    bool is_saving = false;
+    Result<> save_result;
+  };
+
+  void save_owner(const std::string& file_name, const ClientAddress& process);
+  void remove_file(const std::string& file_name);
+
+  UringEventLoop& loop_;
+  std::filesystem::path directory_;
+  std::map<std::string, Entry> entries_;  // By file name.
+  Lifetime lifetime_;
+  WorkerPool worker_{"vhost-owners", 1};
+};
+
+}  // namespace steadydisk::vhost_user
