@@ -75,22 +75,27 @@ Result<> SnapshotReader::list_ranges(RangeVisitor visitor) {
       .map_error([&](const Error& error) { return client_.explain_error(error); });
 }
 
-Result<> SnapshotReader::write_stream(StreamWriter& writer) {
+Result<> SnapshotReader::read_records(uint64_t offset, RecordVisitor visitor) {
   RequestWindow window(client_);
-  const RequestWindow::Consumer write_record = [&](Interval bytes,
+  const RequestWindow::Consumer visit_record = [&](Interval bytes,
                                                    const std::vector<Buffer>& contents) {
     client_.report_progress("exporting", bytes.end, header_.size_bytes);
-    return writer.write_record({bytes, contents.empty() ? Buffer() : contents.front()});
+    return visitor({bytes, contents.empty() ? Buffer() : contents.front()});
   };
   const auto read_range = [&](Interval bytes, bool is_data) {
     return window.read_range(is_data ? std::vector{snapshot_.get()} : std::vector<Volume*>(), bytes,
-                             write_record);
+                             visit_record);
   };
-  return (writer.get_position().stream_bytes == 0 ? writer.write_header(header_) : Result<>())
-      .and_then([&] { return visit_ranges(writer.get_position().volume_offset, read_range); })
+  return visit_ranges(offset, read_range)
       .and_then([&] { return window.finish_requests(); })
-      .and_then([&] { return writer.write_end(); })
       .map_error([&](const Error& error) { return client_.explain_error(error); });
+}
+
+Result<> SnapshotReader::write_stream(StreamWriter& writer) {
+  const auto write_record = [&](const StreamRecord& record) { return writer.write_record(record); };
+  return (writer.get_position().stream_bytes == 0 ? writer.write_header(header_) : Result<>())
+      .and_then([&] { return read_records(writer.get_position().volume_offset, write_record); })
+      .and_then([&] { return writer.write_end(); });
 }
 
 Result<> SnapshotReader::visit_ranges(uint64_t offset, RangeVisitor visitor) {

@@ -22,6 +22,8 @@ class SnapshotReader {
   const StreamHeader& get_header() const { return header_; }
   // Visits maximal ranges. Without a base it omits the holes.
   Result<> list_ranges(RangeVisitor visitor);
+  // Visits the stream's records from the volume's byte `offset` on.
+  Result<> read_records(uint64_t offset, RecordVisitor visitor);
   // Writes what the writer's stream still lacks, its header and its end included.
   Result<> write_stream(StreamWriter& writer);
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <cstdio>
 #include <optional>
@@ -41,6 +43,8 @@ struct StreamRecord {
   Interval bytes;  // Of the volume.
   Buffer data;     // Empty for a range of zeros.
 };
+
+using RecordVisitor = absl::FunctionRef<Result<>(const StreamRecord&)>;
 
 // The state after a prefix of a stream that ends with a whole record.
 struct StreamPosition {

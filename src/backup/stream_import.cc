@@ -9,8 +9,7 @@ namespace {
 
 using Action = proto::ChangeImport::Action;
 
-Result<> visit_records(StreamReader& reader,
-                       absl::FunctionRef<Result<>(const StreamRecord&)> visitor) {
+Result<> visit_records(StreamReader& reader, RecordVisitor visitor) {
   while (true) {
     const Result<std::optional<StreamRecord>> record = reader.read_record();
     if (!record || !*record) {
@@ -31,10 +30,12 @@ bool is_superseded(const Error& error) {
 // also has the volume's id.
 class ImportSession {
  public:
-  ImportSession(const Environment& environment, std::string volume_name)
-      : client_(environment), volume_name_(std::move(volume_name)) {}
+  ImportSession(const Environment& environment, const ImportTarget& target)
+      : client_(environment),
+        volume_name_(target.volume),
+        consistency_group_(target.consistency_group) {}
 
-  Result<StreamSummary> import_stream(StreamReader& reader, const StreamHeader& header) {
+  Result<uint64_t> import_records(RecordSource source, const StreamHeader& header) {
     if (Result<> begun = begin_import(header); !begun) {
       return tl::unexpected(begun.error());
     }
@@ -57,10 +58,10 @@ class ImportSession {
                                              ? restore_base(client_, get_pair())
                                              : Result<>();
                                 })
-                                .and_then([&] { return apply_records(reader); })
+                                .and_then([&] { return apply_records(source); })
                                 .and_then([&] { return create_snapshot(); });
     if (result) {
-      return StreamSummary{header, reader.get_position(), resumed_offset};
+      return resumed_offset;
     }
     if (is_stream_invalid_ && !is_resumed) {
       return make_refusal_error(result.error(), undo_import());
@@ -123,6 +124,7 @@ class ImportSession {
     }
     proto::AdminRequest creation;
     creation.mutable_create_volumes()->add_names(volume_name_);
+    creation.mutable_create_volumes()->set_consistency_group(consistency_group_);
     creation.mutable_create_volumes()->set_size_bytes(header.size_bytes);
     creation.mutable_create_volumes()->set_stripe_size_bytes(header.layout.stripe_size_bytes);
     Result<proto::AdminReply> created = client_.send_request(creation);
@@ -184,12 +186,12 @@ class ImportSession {
     return send_request(make_request(proto::ChangeImport::START_WRITES));
   }
 
-  Result<> apply_records(StreamReader& reader) {
+  Result<> apply_records(RecordSource source) {
     is_applying_ = true;
     RequestWindow window(client_);
     const uint64_t resumed_offset = state_.applied_offset();
     Result<> write_result;
-    Result<> read_result = visit_records(reader, [&](const StreamRecord& record) {
+    Result<> read_result = source([&](const StreamRecord& record) {
       if (record.bytes.end > resumed_offset) {
         write_result = window.write_record(*volume_, record);
         state_.set_applied_offset(std::max(resumed_offset, window.get_retired_offset()));
@@ -200,7 +202,7 @@ class ImportSession {
     is_applying_ = false;
     // No write may still be in flight when the caller looks for the blocks to undo.
     return write_result.and_then([&] { return window.finish_requests(); }).and_then([&] {
-      is_stream_invalid_ = !read_result;
+      is_stream_invalid_ = !read_result && read_result.error().code != ErrorCode::kUnavailable;
       return read_result;
     });
   }
@@ -245,6 +247,7 @@ class ImportSession {
 
   DirectClient client_;
   std::string volume_name_;
+  std::string consistency_group_;
   proto::ImportState state_;
   std::unique_ptr<Volume> volume_;
   std::unique_ptr<Volume> base_;
@@ -281,12 +284,20 @@ Result<StreamSummary> import_stream(const Environment& environment, std::FILE* f
   }
   StreamReader reader(file);
   return reader.read_header().and_then([&](const StreamHeader& header) {
-    return ImportSession(environment, volume).import_stream(reader, header);
+    const auto source = [&](RecordVisitor visitor) { return visit_records(reader, visitor); };
+    return import_records(environment, header, source, {volume}).map([&](uint64_t resumed_offset) {
+      return StreamSummary{header, reader.get_position(), resumed_offset};
+    });
   });
 }
 
+Result<uint64_t> import_records(const Environment& environment, const StreamHeader& header,
+                                RecordSource source, const ImportTarget& target) {
+  return ImportSession(environment, target).import_records(source, header);
+}
+
 Result<> abort_import(const Environment& environment, const std::string& volume) {
-  return ImportSession(environment, volume).undo_import().map_error([](Error error) {
+  return ImportSession(environment, {volume}).undo_import().map_error([](Error error) {
     if (error.code == ErrorCode::kNoSpace) {
       error.message += ". Free some space, or use --no-undo to keep the partly imported contents";
     }
@@ -295,7 +306,7 @@ Result<> abort_import(const Environment& environment, const std::string& volume)
 }
 
 Result<> abandon_import(const Environment& environment, const std::string& volume) {
-  return ImportSession(environment, volume).abandon_import();
+  return ImportSession(environment, {volume}).abandon_import();
 }
 
 }  // namespace steadydisk::backup

@@ -20,6 +20,18 @@ Result<StreamSummary> verify_stream(std::FILE* file,
 Result<StreamSummary> import_stream(const Environment& environment, std::FILE* file,
                                     const std::string& volume);
 
+struct ImportTarget {
+  std::string volume;
+  std::string consistency_group;  // Of a volume that the import creates.
+};
+
+// Calls its argument with each record, up to the first error. Any other error is the source's.
+using RecordSource = absl::FunctionRef<Result<>(RecordVisitor)>;
+
+// Imports as import_stream() does from a pipe. Returns the offset at which it has resumed.
+Result<uint64_t> import_records(const Environment& environment, const StreamHeader& header,
+                                RecordSource source, const ImportTarget& target);
+
 // Ends an unfinished import, and gives the volume the contents that it had before.
 Result<> abort_import(const Environment& environment, const std::string& volume);
 // Ends an unfinished import, and leaves what it has written. This needs no free space.
