@@ -65,7 +65,8 @@ inline Examples make_protobuf_examples() {
        {proto::AdminRequest::descriptor(), proto::Schedule::descriptor(),
         proto::ToManager::descriptor(), proto::VolumeAccess::descriptor(),
         proto::ClusterRecord::descriptor(), proto::GatewayState::descriptor(),
-        proto::DiscoveryMessage::descriptor(), v1::Volume::descriptor()}) {
+        proto::DiscoveryMessage::descriptor(), proto::Job::descriptor(),
+        v1::Volume::descriptor()}) {
     for (int index = 0; index < type->file()->message_type_count(); ++index) {
       add_message_examples(*type->file()->message_type(index), examples);
     }
