@@ -5,6 +5,14 @@
 namespace steadydisk {
 namespace {
 
+// The leader then checks that the request concerns a running job of this worker.
+bool is_job_request(const proto::AdminRequest& request) {
+  return request.job_attempt_id() != 0 && request.retry_key().empty() &&
+         (request.has_access_snapshots() || request.has_change_import() ||
+          (request.has_create_volumes() && !request.create_volumes().has_origin()) ||
+          request.create_snapshots().import_grant() != 0);
+}
+
 bool is_request_permitted(const PeerIdentity& caller, const proto::AdminRequest& request) {
   const RequestDescriptor descriptor = describe_request(request);
   switch (caller.role) {
@@ -16,6 +24,8 @@ bool is_request_permitted(const PeerIdentity& caller, const proto::AdminRequest&
       return descriptor.required_role <= RequiredRole::kBackup;
     case PeerRole::kProvisioner:
       return is_tenant_request(caller.name, descriptor);
+    case PeerRole::kWorker:
+      return request.has_get_catalog_clock() || is_job_request(request);
     case PeerRole::kApi:
       return request.has_get_catalog_clock();
     default:
@@ -38,6 +48,8 @@ bool is_permitted(const PeerIdentity& peer, const proto::ToManager& message) {
     case proto::ToManager::kGatewayInventory:
     case proto::ToManager::kReleaseReply:
       return peer.role == PeerRole::kGateway;
+    case proto::ToManager::kWorkerHeartbeat:
+      return peer.role == PeerRole::kWorker && peer.name == message.worker_heartbeat().name();
     case proto::ToManager::kAdminRequest:
       return is_request_permitted(peer, message.admin_request());
     default:

@@ -10,6 +10,10 @@
 namespace steadydisk {
 namespace {
 
+bool may_hold_tickets(const PeerIdentity& peer) {
+  return peer.role == PeerRole::kGateway || peer.role == PeerRole::kWorker;
+}
+
 bool is_grant_covered(const AccessTicket& ticket, AttachmentEpoch attachment) {
   // A lower grant is harmless, because the group's fence refuses it.
   return ticket.grant != 0 && attachment.grant <= ticket.grant;
@@ -59,8 +63,7 @@ bool NodePolicy::is_permitted(const Message& message) const {
   }
   const bool is_unrestricted_client =
       peer_.role == PeerRole::kManager || peer_.role == PeerRole::kAdmin;
-  if (!is_unrestricted_client && peer_.role != PeerRole::kGateway &&
-      peer_.role != PeerRole::kBackup) {
+  if (!is_unrestricted_client && !may_hold_tickets(peer_) && peer_.role != PeerRole::kBackup) {
     return false;
   }
   if (const RequestHeader* header = find_request_header(message)) {
@@ -101,8 +104,8 @@ bool NodePolicy::is_gateway_request_permitted(GroupId group_id, const Message& m
 }
 
 Result<> NodePolicy::accept_ticket(ClusterId cluster_id, const AccessTicket& ticket) {
-  if (peer_.role != PeerRole::kGateway ||
-      !is_ticket_authentic(keys_, cluster_id, peer_.name, ticket)) {
+  if (!may_hold_tickets(peer_) ||
+      !is_ticket_authentic(keys_, cluster_id, get_ticket_holder(peer_), ticket)) {
     return make_error(ErrorCode::kPermissionDenied,
                       "permission denied: the ticket of {} for group_id={} has a wrong signature; "
                       "this node's ticket.key must hold the managers' key",

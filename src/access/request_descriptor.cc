@@ -98,6 +98,12 @@ void describe_body(DescriptorBuilder builder, const proto::ChangeSchedules& body
       .add_optional_subject(Scope::kSchedule, Access::kDelete, body.delete_name());
 }
 
+void describe_body(DescriptorBuilder builder, const proto::StartJobs& body) {
+  const bool is_harmless =
+      (body.has_backups() || body.has_verifications()) && body.schedule().empty();
+  builder.require_role(is_harmless ? RequiredRole::kBackup : RequiredRole::kAdmin);
+}
+
 void describe_snapshot_creation(DescriptorBuilder builder, const proto::SnapshotSelection& body) {
   const bool is_manual = body.schedule().empty() && body.import_grant() == 0;
   // A snapshot of all volumes omits those that are newer than the request.
@@ -194,6 +200,21 @@ RequestDescriptor describe_request(const Request& request) {
       break;
     case Request::kChangeSchedules:
       describe_body(builder, request.change_schedules());
+      break;
+    case Request::kChangeRepositories:
+      builder.require_role(request.change_repositories().ByteSizeLong() == 0
+                               ? RequiredRole::kReadOnly
+                               : RequiredRole::kAdmin);
+      break;
+    case Request::kStartJobs:
+      describe_body(builder, request.start_jobs());
+      break;
+    case Request::kListJobs:
+    case Request::kListBackups:
+      builder.require_role(RequiredRole::kReadOnly);
+      break;
+    case Request::kCancelJobs:
+      builder.require_role(RequiredRole::kAdmin);
       break;
     case Request::kChangeTenant:
       builder.add_subject(Scope::kTenant,

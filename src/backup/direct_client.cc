@@ -22,6 +22,7 @@ DirectClient::DirectClient(const Environment& environment)
       advance_timer_(environment.runtime.loop) {}
 
 Result<proto::AdminReply> DirectClient::send_request(proto::AdminRequest request) {
+  request.set_job_attempt_id(environment_.job_attempt_id);
   return wait_for_result<proto::AdminReply>(
       [&](auto on_done) { admin_.send_request(std::move(request), on_done); });
 }
@@ -75,7 +76,9 @@ void DirectClient::stop_renewals() {
 void DirectClient::send_renewal() {
   context_->pool.ping_suspects();
   is_renewal_in_flight_ = true;
-  admin_.send_request(make_renewal_(), [this](const Result<proto::AdminReply>& reply) {
+  proto::AdminRequest request = make_renewal_();
+  request.set_job_attempt_id(environment_.job_attempt_id);
+  admin_.send_request(std::move(request), [this](const Result<proto::AdminReply>& reply) {
     is_renewal_in_flight_ = false;
     notify_waiter();
     const Result<> result =

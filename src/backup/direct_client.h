@@ -22,6 +22,7 @@ struct Environment {
   std::function<void()> run_loop;  // Delivers events until `stop_loop` is called.
   std::function<void()> stop_loop;
   ProgressHandler on_progress;
+  uint64_t job_attempt_id = 0;  // In a worker, whose job holds the snapshots that it reads.
 };
 
 // Opens one volume's exports in this process, with connections of its own to the nodes. A backup

@@ -14,7 +14,9 @@ Result<std::unique_ptr<SnapshotReader>> SnapshotReader::open_snapshot(
   if (!base_snapshot.empty()) {
     access.add_snapshots(base_snapshot);
   }
-  access.set_holder_id(environment.runtime.get_random("snapshot_reader").draw_bits() | 1);
+  if (environment.job_attempt_id == 0) {
+    access.set_holder_id(environment.runtime.get_random("snapshot_reader").draw_bits() | 1);
+  }
 
   std::unique_ptr<SnapshotReader> reader(new SnapshotReader(environment));
   const Result<proto::AdminReply> reply = reader->client_.request_access(request);
@@ -50,7 +52,7 @@ Result<std::unique_ptr<SnapshotReader>> SnapshotReader::open_snapshot(
 SnapshotReader::~SnapshotReader() {
   snapshot_.reset();
   client_.stop_renewals();
-  if (access_request_.has_access_snapshots()) {
+  if (access_request_.access_snapshots().holder_id() != 0) {
     access_request_.mutable_access_snapshots()->set_is_release(true);
     client_.send_request(access_request_);
   }

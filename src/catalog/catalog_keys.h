@@ -44,6 +44,18 @@ inline std::string make_key(const proto::SnapshotRecord& record) {
 inline std::string make_key(const proto::Schedule& record) {
   return fmt::format("{}schedule/{}", kRecordKeyBegin, record.name());
 }
+inline std::string make_key(const proto::Repository& record) {
+  return fmt::format("{}repository/{}", kRecordKeyBegin, record.name());
+}
+inline std::string make_key(const proto::LineageRecord& record) {
+  return fmt::format("{}lineage/{}/{}", kRecordKeyBegin, record.repository(), record.volume_id());
+}
+inline std::string make_key(const proto::JobBatch& record) {
+  return fmt::format("{}job_batch/{}", kRecordKeyBegin, record.id());
+}
+inline std::string make_key(const proto::JobRecord& record) {
+  return fmt::format("{}job/{}", kRecordKeyBegin, record.id());
+}
 inline std::string make_key(const proto::TenantRecord& record) {
   return fmt::format("{}tenant/{}", kRecordKeyBegin, record.name());
 }

@@ -109,6 +109,18 @@ Result<> CatalogLoader::decode_item(const EncodedCatalog::value_type& item) {
   if (kind == "schedule") {
     return decode_record_with_text(item, contents_.schedules);
   }
+  if (kind == "repository") {
+    return decode_record(item, contents_.repositories.emplace_back());
+  }
+  if (kind == "lineage") {
+    return decode_record(item, contents_.lineages.emplace_back());
+  }
+  if (kind == "job_batch") {
+    return decode_record(item, contents_.batches.emplace_back());
+  }
+  if (kind == "job") {
+    return decode_record(item, contents_.jobs.emplace_back());
+  }
   if (kind == "tenant") {
     return decode_record(item, contents_.tenants.emplace_back());
   }

@@ -20,6 +20,10 @@ struct CatalogContents {
   std::vector<proto::SnapshotRecord> snapshots;
   std::vector<proto::DeletionRecord> deletions;
   std::vector<proto::Schedule> schedules;
+  std::vector<proto::Repository> repositories;
+  std::vector<proto::LineageRecord> lineages;
+  std::vector<proto::JobBatch> batches;
+  std::vector<proto::JobRecord> jobs;
   std::vector<proto::TenantRecord> tenants;
   std::vector<proto::RequestRecord> requests;
   // By stored key, the new values of the records whose text was not UTF-8.

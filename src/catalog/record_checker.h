@@ -17,6 +17,10 @@ class RecordChecker {
   const char* find_invalid_field(const proto::ClusterRecord& record);
   const char* find_invalid_field(const proto::DeletionRecord& /*record*/) { return nullptr; }
   const char* find_invalid_field(const proto::GatewayRecord& record);
+  const char* find_invalid_field(const proto::JobBatch& /*record*/) { return nullptr; }
+  const char* find_invalid_field(const proto::JobRecord& /*record*/) { return nullptr; }
+  const char* find_invalid_field(const proto::LineageRecord& /*record*/) { return nullptr; }
+  const char* find_invalid_field(const proto::Repository& /*record*/) { return nullptr; }
   const char* find_invalid_field(const proto::NodeRecord& /*record*/) { return nullptr; }
   const char* find_invalid_field(const proto::RequestRecord& /*record*/) { return nullptr; }
   const char* find_invalid_field(const proto::Schedule& record);

@@ -103,6 +103,7 @@ void add_cluster_commands(CLI::App& app, CommandContext& context) {
                 "Rack labels, which the hosts get in turn. Default: none");
   up.add_option("--gateways", options.gateway_count, "Default: 1");
   up.add_option("--managers", options.manager_count, "Default: 1");
+  up.add_option("--workers", options.worker_count, "Backup workers. Default: 1");
   add_size_option(up, "--capacity", options.capacity_bytes, "Of each node. Default: 2GiB");
   up.add_option("--device-profile", options.device_profile, "none (default), nvme or fiora");
   up.add_flag_callback(

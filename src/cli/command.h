@@ -56,6 +56,9 @@ void add_daemon_commands(CLI::App& app, CommandContext& context);
 void add_handover_commands(CLI::App& volume_group, CLI::App& gateway_group,
                            CommandContext& context);
 void add_node_commands(CLI::App& group, CommandContext& context);
+// `repository` and `backup`.
+void add_repository_commands(CLI::App& app, CommandContext& context);
+void add_backup_job_commands(CLI::App& app, CommandContext& context);
 void add_salvage_command(CLI::App& volume_group, CommandContext& context);
 void add_snapshot_commands(CLI::App& app, CommandContext& context);
 void add_status_command(CLI::App& app, CommandContext& context);

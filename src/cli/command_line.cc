@@ -118,6 +118,8 @@ int run_command_line(int argc, char** argv,
   add_late_request_commands(volume_group, context);
   add_salvage_command(volume_group, context);
   add_snapshot_commands(app, context);
+  add_repository_commands(app, context);
+  add_backup_job_commands(app, context);
   add_tenant_commands(app, context);
   add_status_command(app, context);
   add_top_command(app, context);

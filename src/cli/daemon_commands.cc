@@ -9,6 +9,7 @@
 #include "daemon/manager_daemon.h"
 #include "daemon/memcpy_tunable.h"
 #include "daemon/node_daemon.h"
+#include "daemon/worker_daemon.h"
 
 namespace steadydisk {
 namespace {
@@ -84,6 +85,7 @@ void add_daemon_commands(CLI::App& app, CommandContext& context) {
   add_daemon_command<ExporterDaemon>(app, context, "exporter",
                                      "Serve metrics to Prometheus in the foreground");
   add_daemon_command<ApiDaemon>(app, context, "api", "Serve the gRPC API in the foreground");
+  add_daemon_command<WorkerDaemon>(app, context, "worker", "Run a backup worker in the foreground");
   add_daemon_command<ManagerDaemon>(app, context, "manager", "Run a manager in the foreground");
 }
 

@@ -1,6 +1,7 @@
 #include <absl/time/time.h>
 
 #include <memory>
+#include <optional>
 
 #include "cli/output.h"
 #include "cli/snapshot_commands.h"
@@ -18,6 +19,8 @@ struct ScheduleArguments {
   Duration interval{};
   std::string time_of_day = "00:00";
   uint32_t keep_count = 0;
+  std::string repository;
+  std::optional<uint32_t> backup_keep_count;
 };
 
 std::string format_scope(const proto::Schedule& schedule) {
@@ -33,14 +36,18 @@ void print_schedules(const CommandContext& context, const proto::AdminReply& rep
     return;
   }
   std::vector<TableRow> rows = {
-      {"NAME", "VOLUMES", "EVERY", "KEEP", "LAST RUN (UTC)", "NEXT RUN (UTC)", "ERROR"}};
+      {"NAME", "VOLUMES", "EVERY", "KEEP", "BACKUPS", "LAST RUN (UTC)", "NEXT RUN (UTC)", "ERROR"}};
   for (const proto::Schedule& schedule : reply.schedules()) {
     const int64_t last_run = schedule.last_run_unix_seconds();
-    rows.push_back({schedule.name(), format_scope(schedule),
-                    absl::FormatDuration(absl::Seconds(schedule.interval_seconds())),
-                    std::to_string(schedule.keep_count()),
-                    last_run == 0 ? "" : format_unix_time(last_run),
-                    format_unix_time(schedule.next_run_unix_seconds()), schedule.last_error()});
+    rows.push_back(
+        {schedule.name(), format_scope(schedule),
+         absl::FormatDuration(absl::Seconds(schedule.interval_seconds())),
+         std::to_string(schedule.keep_count()),
+         schedule.repository().empty()
+             ? ""
+             : fmt::format("{} in {}", schedule.backup_keep_count(), schedule.repository()),
+         last_run == 0 ? "" : format_unix_time(last_run),
+         format_unix_time(schedule.next_run_unix_seconds()), schedule.last_error()});
   }
   print_table(rows);
 }
@@ -72,6 +79,10 @@ Result<> run_set(const CommandContext& context, const ScheduleArguments& argumen
   schedule.set_interval_seconds(arguments.interval / 1s);
   schedule.set_offset_seconds(absl::ToUnixSeconds(first_time) % (arguments.interval / 1s));
   schedule.set_keep_count(arguments.keep_count);
+  schedule.set_repository(arguments.repository);
+  if (!arguments.repository.empty()) {
+    schedule.set_backup_keep_count(arguments.backup_keep_count.value_or(arguments.keep_count));
+  }
   return send_change(context, change);
 }
 
@@ -113,6 +124,13 @@ void add_schedule_commands(CLI::App& snapshot_group, CommandContext& context) {
   set.add_option("--keep", arguments->keep_count, "How many of its snapshots each volume keeps")
       ->transform(make_count_transformer())
       ->required();
+  CLI::Option* repository =
+      set.add_option("--repository", arguments->repository, "Also back each snapshot up there")
+          ->check(name_validator);
+  set.add_option("--keep-backups", arguments->backup_keep_count,
+                 "How many of its backups each volume keeps; by default as many as snapshots")
+      ->transform(make_count_transformer())
+      ->needs(repository);
 
   CLI::App& remove = context.bind_command_group(group, arguments)(
       "delete", "Delete a schedule, but not its snapshots", run_delete);

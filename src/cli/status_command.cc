@@ -9,6 +9,42 @@
 namespace steadydisk {
 namespace {
 
+void add_backup_rows(const proto::BackupStatus& status, std::vector<TableRow>& rows) {
+  for (const proto::Repository& repository : status.repositories()) {
+    const proto::VolumeBackup* oldest = nullptr;
+    int volume_count = 0;
+    int overdue_count = 0;
+    for (const proto::VolumeBackup& backup : status.volumes()) {
+      if (backup.repository() != repository.name()) {
+        continue;
+      }
+      overdue_count += backup.is_overdue() ? 1 : 0;
+      if (!backup.snapshot().empty()) {
+        ++volume_count;
+        if (oldest == nullptr || backup.snapshot_unix_seconds() < oldest->snapshot_unix_seconds()) {
+          oldest = &backup;
+        }
+      }
+    }
+    std::string text =
+        fmt::format("{} volumes in {}, {} overdue", volume_count, repository.name(), overdue_count);
+    if (oldest != nullptr) {
+      text += fmt::format("; the least recent is {}@{} of {} UTC", oldest->volume(),
+                          oldest->snapshot(), format_unix_time(oldest->snapshot_unix_seconds()));
+    }
+    rows.push_back(
+        {"Backups:", text + (repository.is_pruning_paused() ? "; pruning is paused" : "")});
+  }
+  if (!status.repositories().empty()) {
+    rows.push_back({"Jobs:", fmt::format("{} unfinished ({} failing), {} workers",
+                                         status.unfinished_job_count(), status.failing_job_count(),
+                                         status.workers_size())});
+  }
+  if (!status.last_error().empty()) {
+    rows.push_back({"Job error:", status.last_error()});
+  }
+}
+
 std::vector<TableRow> make_summary_rows(const proto::ClusterStatus& status) {
   std::vector<TableRow> rows = {{"Health:", status.health()}};
   for (const std::string& cause : status.causes()) {
@@ -34,6 +70,7 @@ std::vector<TableRow> make_summary_rows(const proto::ClusterStatus& status) {
     rows.push_back(
         {"Failed schedules:", fmt::format("{}", fmt::join(status.failed_schedules(), ", "))});
   }
+  add_backup_rows(status.backups(), rows);
   if (status.missing_spare_count() > 0) {
     rows.push_back({"Spares:", fmt::format("missing in {} groups", status.missing_spare_count())});
   }
@@ -77,7 +114,10 @@ std::vector<TableRow> make_control_rows(const proto::ClusterStatus& status) {
 }
 
 Result<> run_status(const CommandContext& context) {
-  return context.fetch_status().map([&](proto::ClusterStatus status) {
+  proto::AdminRequest request;
+  request.mutable_get_status()->set_with_backups(true);
+  return context.send_request(std::move(request)).map([&](proto::AdminReply reply) {
+    proto::ClusterStatus& status = *reply.mutable_status();
     sort_by_name(*status.mutable_nodes());
     sort_by_name(*status.mutable_gateways());
     sort_by_name(*status.mutable_managers());

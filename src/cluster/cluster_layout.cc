@@ -17,8 +17,8 @@ namespace steadydisk {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterManifest, version, host, first_port, node_count,
                                    nodes_per_host, rack_count, gateway_count, manager_count,
-                                   capacity_bytes, device_profile, has_tls, node_settings,
-                                   gateway_settings, manager_settings)
+                                   worker_count, capacity_bytes, device_profile, has_tls,
+                                   node_settings, gateway_settings, manager_settings)
 
 namespace {
 
@@ -38,6 +38,7 @@ void visit_shape(const ClusterOptions& options, ClusterManifest& manifest, Visit
   visit("--racks", options.rack_count, manifest.rack_count);
   visit("--gateways", options.gateway_count, manifest.gateway_count);
   visit("--managers", options.manager_count, manifest.manager_count);
+  visit("--workers", options.worker_count, manifest.worker_count);
   visit("--capacity", options.capacity_bytes, manifest.capacity_bytes);
   visit("--device-profile", options.device_profile, manifest.device_profile);
   visit("--tls", options.has_tls, manifest.has_tls);
@@ -79,13 +80,14 @@ Result<> check_manifest(const ClusterManifest& manifest) {
       .and_then([&] { return check_host_count(manifest); })
       .and_then([&] { return check_count("--gateways", manifest.gateway_count, 1); })
       .and_then([&] { return check_count("--managers", manifest.manager_count, 1); })
+      .and_then([&] { return check_count("--workers", manifest.worker_count, 0); })
       .and_then([&] { return parse_device_profile(manifest.device_profile).map([](auto) {}); });
 }
 
 }  // namespace
 
 std::string ProcessId::get_role_name() const {
-  constexpr std::array kRoleNames = {"etcd", "manager", "node", "gateway"};
+  constexpr std::array kRoleNames = {"etcd", "manager", "node", "gateway", "worker"};
   return kRoleNames[static_cast<size_t>(role)];
 }
 
@@ -103,7 +105,7 @@ Result<ClusterLayout> ClusterLayout::create_layout(const std::filesystem::path& 
 }
 
 Result<ClusterLayout> ClusterLayout::load_layout(const std::filesystem::path& directory,
-                                                 const ClusterOptions& options) {
+                                                 const ClusterOptions& options, bool is_starting) {
   ClusterLayout layout(directory, {});
   layout.program_path_ = options.program_path.value_or(get_main_program_path());
   const std::filesystem::path path = layout.get_manifest_path();
@@ -121,6 +123,7 @@ Result<ClusterLayout> ClusterLayout::load_layout(const std::filesystem::path& di
     // The manifests of earlier releases lack these keys.
     json.emplace("nodes_per_host", layout.manifest_.nodes_per_host);
     json.emplace("rack_count", layout.manifest_.rack_count);
+    json.emplace("worker_count", options.worker_count.value_or(is_starting ? 1 : 0));
     json.get_to(layout.manifest_);
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kCorruption, "cannot parse {}: {}", path.string(), error.what());
@@ -164,11 +167,15 @@ Result<> ClusterLayout::choose_addresses() {
 }
 
 std::vector<ProcessId> ClusterLayout::list_process_ids() const {
+  // Another program may be release 0.2.1, which has no worker.
+  const uint32_t worker_count =
+      program_path_ == get_main_program_path() ? manifest_.worker_count : 0;
   std::vector<ProcessId> ids;
   for (const auto& [role, count] : {std::pair{ProcessRole::kEtcd, uint32_t{1}},
                                     {ProcessRole::kManager, manifest_.manager_count},
                                     {ProcessRole::kNode, manifest_.node_count},
-                                    {ProcessRole::kGateway, manifest_.gateway_count}}) {
+                                    {ProcessRole::kGateway, manifest_.gateway_count},
+                                    {ProcessRole::kWorker, worker_count}}) {
     for (uint32_t index = 0; index < count; ++index) {
       ids.push_back({role, index});
     }
@@ -198,6 +205,8 @@ std::string ClusterLayout::get_address(ProcessId id) const {
       return format_address(kEtcdPortCount + id.index);
     case ProcessRole::kNode:
       return format_address(kEtcdPortCount + manifest_.manager_count + id.index);
+    case ProcessRole::kWorker:
+      return "";
     default:
       return "unix:" + get_nbd_socket_path(id).string();
   }

@@ -12,7 +12,7 @@
 namespace steadydisk {
 
 // In the order in which a cluster lists its processes.
-enum class ProcessRole : uint8_t { kEtcd, kManager, kNode, kGateway };
+enum class ProcessRole : uint8_t { kEtcd, kManager, kNode, kGateway, kWorker };
 
 struct ProcessId {
   ProcessRole role;
@@ -34,6 +34,7 @@ struct ClusterManifest {
   uint32_t rack_count = 0;
   uint32_t gateway_count = 1;
   uint32_t manager_count = 1;
+  uint32_t worker_count = 1;
   uint64_t capacity_bytes = uint64_t{2} << 30;
   std::string device_profile = "none";
   bool has_tls = false;
@@ -49,8 +50,10 @@ class ClusterLayout {
   static Result<ClusterLayout> create_layout(const std::filesystem::path& directory,
                                              const ClusterOptions& options);
   // Fails with kNotFound if there is no manifest, and if `options` contradicts it.
+  // An earlier release's cluster has no worker, until it is loaded with `is_starting` and saved.
   static Result<ClusterLayout> load_layout(const std::filesystem::path& directory,
-                                           const ClusterOptions& options = {});
+                                           const ClusterOptions& options = {},
+                                           bool is_starting = false);
   Result<> save_manifest() const;
 
   const std::string& get_program_path() const { return program_path_; }
@@ -58,7 +61,7 @@ class ClusterLayout {
   std::vector<ProcessId> list_process_ids() const;
   Result<ProcessId> find_process(const std::string& name) const;
 
-  // As in class Network. A gateway's address is its NBD socket.
+  // As in class Network. A gateway's address is its NBD socket. A worker has none.
   std::string get_address(ProcessId id) const;
   std::string get_etcd_peer_address() const;
   ClientConfig get_client_config() const;

@@ -19,6 +19,7 @@ struct ClusterOptions {
   std::optional<uint32_t> rack_count;         // Default 0, for no rack labels.
   std::optional<uint32_t> gateway_count;      // Default 1.
   std::optional<uint32_t> manager_count;      // Default 1.
+  std::optional<uint32_t> worker_count;       // Default 1.
   std::optional<uint64_t> capacity_bytes;     // Of each node. Default 2 GiB.
   std::optional<std::string> device_profile;  // "none" (default), "nvme" or "fiora".
   std::optional<bool> has_tls;                // Default false.

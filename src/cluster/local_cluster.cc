@@ -100,7 +100,7 @@ void discard_cluster(const ClusterLayout& layout) {
 
 // Another process's listener would be mistaken for the readiness of the new process.
 Result<> wait_for_address_release(const std::string& address) {
-  if (!retry_until_released([&] { return !can_connect(address); })) {
+  if (!address.empty() && !retry_until_released([&] { return !can_connect(address); })) {
     return make_error(ErrorCode::kFailedPrecondition, "address {} is in use by another process",
                       address);
   }
@@ -185,7 +185,8 @@ Result<> stop_processes(const ClusterLayout& layout, const std::vector<ProcessId
 // Loads the layout, or creates and saves it if there is none.
 Result<ClusterLayout> prepare_layout(const std::filesystem::path& directory,
                                      const ClusterOptions& options, bool& is_created) {
-  Result<ClusterLayout> loaded = ClusterLayout::load_layout(directory, options);
+  Result<ClusterLayout> loaded =
+      ClusterLayout::load_layout(directory, options, /*is_starting=*/true);
   is_created = !loaded && loaded.error().code == ErrorCode::kNotFound;
   if (!is_created) {
     return loaded;
@@ -259,7 +260,7 @@ std::vector<ClusterProcess> LocalCluster::list_processes() const {
     if (const auto process = DetachedProcess::find_process(layout_->get_pid_path(id))) {
       entry.pid = process->get_pid();
     }
-    if (id.role != ProcessRole::kManager) {
+    if (id.role != ProcessRole::kManager && id.role != ProcessRole::kWorker) {
       entry.data_directory = layout_->get_data_directory(id);
     }
     if (id.role == ProcessRole::kGateway) {

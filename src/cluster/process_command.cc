@@ -44,6 +44,10 @@ toml::table make_daemon_config(const ClusterLayout& layout, ProcessId id) {
     return table;
   }
   table.insert("managers", make_manager_array(layout));
+  if (id.role == ProcessRole::kWorker) {
+    table.insert("credentials_directory", (layout.get_directory() / "repositories").string());
+    return table;
+  }
   table.insert("data_directory", layout.get_data_directory(id).string());
   if (id.role == ProcessRole::kGateway) {
     table.insert("nbd_socket", layout.get_nbd_socket_path(id).string());
@@ -62,7 +66,10 @@ toml::table make_daemon_config(const ClusterLayout& layout, ProcessId id) {
   return table;
 }
 
-const SettingOverrides& get_overrides(const ClusterManifest& manifest, ProcessRole role) {
+SettingOverrides get_overrides(const ClusterManifest& manifest, ProcessRole role) {
+  if (role == ProcessRole::kWorker) {
+    return {};
+  }
   if (role == ProcessRole::kManager) {
     return manifest.manager_settings;
   }

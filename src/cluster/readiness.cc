@@ -174,7 +174,7 @@ Result<> wait_until_listening(const ClusterLayout& layout, const std::vector<Pro
   return wait_until_ready(layout, ids, timeout, [&]() -> Result<> {
     for (; listening_count < ids.size(); ++listening_count) {
       const ProcessId id = ids[listening_count];
-      if (!can_connect(layout.get_address(id))) {
+      if (id.role != ProcessRole::kWorker && !can_connect(layout.get_address(id))) {
         if (id.role == ProcessRole::kNode &&
             std::chrono::steady_clock::now() > version_check_time) {
           finalize_first_version(layout);

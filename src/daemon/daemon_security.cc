@@ -9,11 +9,11 @@ namespace {
 std::vector<PeerRole> list_client_roles(PeerRole server_role) {
   switch (server_role) {
     case PeerRole::kManager:
-      return {PeerRole::kAdmin, PeerRole::kReadOnly,    PeerRole::kNode,  PeerRole::kGateway,
-              PeerRole::kApi,   PeerRole::kProvisioner, PeerRole::kBackup};
+      return {PeerRole::kAdmin, PeerRole::kReadOnly,    PeerRole::kNode,   PeerRole::kGateway,
+              PeerRole::kApi,   PeerRole::kProvisioner, PeerRole::kBackup, PeerRole::kWorker};
     case PeerRole::kNode:
-      return {PeerRole::kAdmin, PeerRole::kManager, PeerRole::kNode, PeerRole::kGateway,
-              PeerRole::kBackup};
+      return {PeerRole::kAdmin,   PeerRole::kManager, PeerRole::kNode,
+              PeerRole::kGateway, PeerRole::kBackup,  PeerRole::kWorker};
     case PeerRole::kReadOnly:  // The exporter.
       return {PeerRole::kAdmin, PeerRole::kReadOnly};
     default:

@@ -19,11 +19,12 @@ enum class PeerRole : uint8_t {
   kApi,
   kProvisioner,
   kBackup,
+  kWorker,
 };
 
-inline constexpr std::array<std::string_view, 10> kPeerRoleNames = {
-    "admin",      "read-only", "manager", "node",        "gateway",
-    "nbd-client", "etcd",      "api",     "provisioner", "backup"};
+inline constexpr std::array<std::string_view, 11> kPeerRoleNames = {
+    "admin", "read-only", "manager",     "node",   "gateway", "nbd-client",
+    "etcd",  "api",       "provisioner", "backup", "worker"};
 
 inline std::string_view get_role_name(PeerRole role) {
   return kPeerRoleNames[static_cast<size_t>(role)];

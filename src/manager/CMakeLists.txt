@@ -3,6 +3,7 @@ add_subdirectory(state)
 add_subdirectory(placement)
 add_subdirectory(server)
 add_subdirectory(registry)
+add_subdirectory(jobs)
 add_subdirectory(repair)
 add_subdirectory(tasks)
 add_component(manager DEPENDS steadydisk_manager_repair steadydisk_manager_tasks steadydisk_restore

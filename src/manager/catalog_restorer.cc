@@ -139,6 +139,7 @@ void CatalogRestorer::write_catalog() {
   write_changes(writer_, catalog_.snapshots, merged.snapshots);
   write_changes(writer_, catalog_.volumes, merged.volumes);
   write_changes(writer_, catalog_.schedules, merged.schedules);
+  write_changes(writer_, catalog_.repositories, merged.repositories);
   writer_.put_record(*merged.cluster);
   writer_.run_when_durable(std::exchange(on_done_, nullptr));
 }

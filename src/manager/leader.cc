@@ -152,6 +152,9 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
     case proto::ToManager::kAdminRequest:
       admin_.handle_request(id, message.admin_request());
       break;
+    case proto::ToManager::kWorkerHeartbeat:
+      admin_.get_dispatcher().handle_heartbeat(id, message.worker_heartbeat());
+      break;
     case proto::ToManager::kNodeInventory:
     case proto::ToManager::kGatewayInventory:
     case proto::ToManager::BODY_NOT_SET:
@@ -188,6 +191,7 @@ void Leader::handle_close(ConnectionId id) {
   }
   gateways_.handle_close(id);
   links_.handle_close(id);
+  admin_.get_dispatcher().handle_close(id);
 }
 
 // The cluster version precedes the reply to the registration, so a process that joins the cluster

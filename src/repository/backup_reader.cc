@@ -42,6 +42,9 @@ Result<> add_backup(const Lineage& lineage, const JobId& id, BackupListing& list
     case ErrorCode::kFailedPrecondition:
     case ErrorCode::kUnsupportedVersion:
       listing.unusable_backups.push_back({id, manifest.error()});
+      if (const Result<Manifest> incomplete = lineage.read_manifest(id.number)) {
+        listing.unusable_backups.back().header = incomplete->header;
+      }
       return {};
     case ErrorCode::kNotFound:  // It has been pruned since the listing.
       return {};
@@ -70,12 +73,12 @@ std::unique_ptr<BlockSource> BackupReader::read_changes(Interval blocks) const {
                                        std::span(manifest_.layers).last(1), blocks);
 }
 
-Result<uint64_t> verify_backup(ObjectStore& store, const JobId& id) {
-  return BackupReader::open_backup(store, id).and_then([](const BackupReader& reader) {
+Result<uint64_t> verify_backup(ObjectStore& store, const JobId& id, RunConsumer on_run) {
+  return BackupReader::open_backup(store, id).and_then([&](const BackupReader& reader) {
     uint64_t data_block_count = 0;
     const auto count_blocks = [&](const BlockRun& run) {
       data_block_count += run.data.size() / kBlockSize;
-      return Result<>();
+      return on_run(run);
     };
     const Interval all_blocks{0, reader.get_manifest().header.snapshot.get_block_count()};
     return consume_runs(*reader.read_contents(all_blocks), count_blocks).map([&] {
@@ -84,11 +87,8 @@ Result<uint64_t> verify_backup(ObjectStore& store, const JobId& id) {
   });
 }
 
-Result<BackupListing> list_backups(ObjectStore& store, const std::optional<std::string>& lineage) {
-  const auto make_vector = [](const Lineage& only) { return std::vector{only}; };
-  const Result<std::vector<Lineage>> lineages =
-      lineage ? Lineage::load_lineage(store, *lineage).map(make_vector)
-              : Lineage::load_all_lineages(store);
+Result<BackupListing> list_backups(ObjectStore& store, const std::string& id_prefix) {
+  const Result<std::vector<Lineage>> lineages = Lineage::load_lineages(store, id_prefix);
   if (!lineages) {
     return tl::unexpected(lineages.error());
   }

@@ -34,11 +34,14 @@ class BackupReader {
 };
 
 // Reads and checks everything that a restore reads. Returns the number of data blocks.
-Result<uint64_t> verify_backup(ObjectStore& store, const JobId& id);
+Result<uint64_t> verify_backup(
+    ObjectStore& store, const JobId& id,
+    RunConsumer on_run = [](const BlockRun&) { return Result<>(); });
 
 struct UnusableBackup {
   JobId id;
   Error error;
+  std::optional<BackupHeader> header;  // If the manifest is intact.
 };
 
 struct BackupListing {
@@ -49,8 +52,8 @@ struct BackupListing {
   std::vector<UnusableBackup> unusable_backups;
 };
 
-// Without `lineage`, it lists the whole repository. A lineage's backups ascend by job number.
-Result<BackupListing> list_backups(ObjectStore& store,
-                                   const std::optional<std::string>& lineage = std::nullopt);
+// Lists the backups whose formatted id starts with `id_prefix`, which has no digit of a job number.
+// A lineage's backups ascend by job number.
+Result<BackupListing> list_backups(ObjectStore& store, const std::string& id_prefix = "");
 
 }  // namespace steadydisk::repository

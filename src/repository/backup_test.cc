@@ -118,7 +118,7 @@ TEST_P(StoredBackupTest, RestoresFullSizePacksFromACopiedRepository) {
   for (const auto& [key, contents] : original.objects) {
     ASSERT_TRUE(is_success(store_->put_object(key, contents, 0)));
   }
-  EXPECT_THAT(get_value(list_backups(*store_, "a")).backups, ElementsAre(request.header));
+  EXPECT_THAT(get_value(list_backups(*store_, "a/")).backups, ElementsAre(request.header));
   EXPECT_EQ(get_value(restore_image(*store_, {"a", 1})), image);
 }
 

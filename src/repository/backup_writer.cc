@@ -66,13 +66,14 @@ class BackupWriter {
         all_blocks_{0, request.header.snapshot.get_block_count()},
         manifest_{request.header} {}
 
-  Result<Manifest> write_objects(std::span<const Layer> base_layers, BlockSource& changes) {
+  Result<Manifest> write_objects(std::span<const Layer> base_layers, RunProducer changes) {
     const auto inherited = base_layers.first(count_inherited_layers(base_layers));
     manifest_.layers.assign(inherited.begin(), inherited.end());
     Result<> result;
     if (inherited.size() < base_layers.size()) {
       LayerReader merged = make_base_reader(base_layers.subspan(inherited.size()));
-      result = write_layer(merged, inherited);
+      result = write_layer([&](RunConsumer consumer) { return consume_runs(merged, consumer); },
+                           inherited);
     }
     return result.and_then([&] { return write_layer(changes, base_layers); })
         .and_then([&] { return extend_locks(); })
@@ -90,7 +91,7 @@ class BackupWriter {
     return lock_end == 0 ? 0 : lock_end + request_.lock_margin_seconds;
   }
 
-  Result<> write_layer(BlockSource& source, std::span<const Layer> older_layers) {
+  Result<> write_layer(RunProducer produce_runs, std::span<const Layer> older_layers) {
     manifest_.layers.emplace_back();
     LayerReader older = make_base_reader(older_layers);
     uint64_t previous_end = 0;
@@ -106,7 +107,7 @@ class BackupWriter {
       previous_end = end;
       return run.data.empty() ? add_zeros(run.blocks, older) : add_data(run, older);
     };
-    return consume_runs(source, add_valid_run).and_then([&] { return flush_pack(1); });
+    return produce_runs(add_valid_run).and_then([&] { return flush_pack(1); });
   }
 
   Result<> add_data(const BlockRun& run, LayerReader& older) {
@@ -206,7 +207,7 @@ Result<> confirm_backup(ObjectStore& store, const BackupRequest& request, const 
 }  // namespace
 
 Result<Manifest> write_backup(ObjectStore& store, const BackupRequest& request,
-                              BlockSource& changes) {
+                              RunProducer changes) {
   Result<Manifest> manifest =
       validate_request(request)
           .and_then([&] { return Lineage::load_for_new_job(store, request.header.id); })

@@ -23,6 +23,6 @@ struct BackupRequest {
 // not, and the next prune deletes unreferenced packs. kFenced means that a newer job has started.
 // kCorruption and kNotFound concern the base, so a full backup can still succeed.
 Result<Manifest> write_backup(ObjectStore& store, const BackupRequest& request,
-                              BlockSource& changes);
+                              RunProducer changes);
 
 }  // namespace steadydisk::repository

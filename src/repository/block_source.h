@@ -25,9 +25,12 @@ class BlockSource {
   virtual Result<std::optional<BlockRun>> read_run() = 0;
 };
 
+using RunConsumer = absl::FunctionRef<Result<>(const BlockRun&)>;
+// Passes ascending, disjoint runs to its argument, up to the first error.
+using RunProducer = absl::FunctionRef<Result<>(RunConsumer)>;
+
 // Calls `consume_run` with each run, up to the first error.
-inline Result<> consume_runs(BlockSource& source,
-                             absl::FunctionRef<Result<>(const BlockRun&)> consume_run) {
+inline Result<> consume_runs(BlockSource& source, RunConsumer consume_run) {
   while (true) {
     const Result<std::optional<BlockRun>> run = source.read_run();
     if (!run) {

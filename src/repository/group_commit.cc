@@ -92,8 +92,8 @@ Result<GroupCommit> read_group_commit(ObjectStore& store, const std::string& com
   return read_commit_object(store, objects->front());
 }
 
-Result<uint64_t> prune_group_commits(ObjectStore& store) {
-  const auto objects = store.list_objects(std::string(kGroupCommitPrefix));
+Result<uint64_t> prune_group_commits(ObjectStore& store, const std::string& id_prefix) {
+  const auto objects = store.list_objects(format_group_commit_key(id_prefix));
   if (!objects) {
     return tl::unexpected(objects.error());
   }

@@ -15,6 +15,6 @@ Result<> commit_group(ObjectStore& store, const GroupCommit& commit);
 Result<GroupCommit> read_group_commit(ObjectStore& store, const std::string& commit_id);
 
 // Deletes the commits whose members have all been pruned, and returns their count.
-Result<uint64_t> prune_group_commits(ObjectStore& store);
+Result<uint64_t> prune_group_commits(ObjectStore& store, const std::string& id_prefix = "");
 
 }  // namespace steadydisk::repository

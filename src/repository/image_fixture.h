@@ -9,6 +9,12 @@
 
 namespace steadydisk::repository {
 
+inline Result<Manifest> write_backup(ObjectStore& store, const BackupRequest& request,
+                                     BlockSource& source) {
+  return write_backup(store, request,
+                      [&](RunConsumer consumer) { return consume_runs(source, consumer); });
+}
+
 // A volume's contents. Each block repeats its value.
 using Image = std::vector<uint32_t>;
 

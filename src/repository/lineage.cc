@@ -77,8 +77,10 @@ Result<Lineage> Lineage::load_lineage(ObjectStore& store, const std::string& nam
                     kMaxAttemptCount);
 }
 
-Result<std::vector<Lineage>> Lineage::load_all_lineages(ObjectStore& store) {
-  Result<std::vector<Lineage>> lineages = load_prefix(store, std::string(kLineagePrefix));
+Result<std::vector<Lineage>> Lineage::load_lineages(ObjectStore& store,
+                                                    const std::string& name_prefix) {
+  Result<std::vector<Lineage>> lineages =
+      load_prefix(store, std::string(kLineagePrefix) + name_prefix);
   for (size_t index = 0; lineages && index < lineages->size(); ++index) {
     if (Lineage& lineage = (*lineages)[index]; !lineage.read_tombstones()) {
       Result<Lineage> reloaded = load_lineage(store, lineage.name_);

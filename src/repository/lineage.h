@@ -27,7 +27,8 @@ class Lineage {
   static Result<Lineage> load_for_running_job(ObjectStore& store, const JobId& job);
   // Also fails with kFenced if the number of `job` has been used.
   static Result<Lineage> load_for_new_job(ObjectStore& store, const JobId& job);
-  static Result<std::vector<Lineage>> load_all_lineages(ObjectStore& store);
+  static Result<std::vector<Lineage>> load_lineages(ObjectStore& store,
+                                                    const std::string& name_prefix);
 
   // By key, and thus by ascending job number.
   const std::map<std::string, LineageObject>& get_objects() const { return objects_; }

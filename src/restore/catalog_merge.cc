@@ -59,6 +59,9 @@ class CatalogMerge {
     for (proto::Schedule& schedule : catalog_.schedules) {
       schedule.set_is_retention_paused(true);
     }
+    for (proto::Repository& repository : catalog_.repositories) {
+      repository.set_is_pruning_paused(true);
+    }
     catalog_.cluster->set_next_id_after_merge(catalog_.cluster->next_id());
     catalog_.cluster->clear_is_from_backup();
     catalog_.cluster->clear_is_restoring();

@@ -27,12 +27,12 @@ def load_config(cluster, name):
 def test_list_describes_every_process(cluster):
     processes = cluster.get_processes()
     assert list(processes) == [
-        "etcd-0", "manager-0", "node-0", "node-1", "node-2", "node-3", "gateway-0"]
+        "etcd-0", "manager-0", "node-0", "node-1", "node-2", "node-3", "gateway-0", "worker-0"]
     for name, process in processes.items():
         assert process["role"] == name.partition("-")[0]
         assert is_running(process["pid"])
         assert (process["nbd_socket"] is None) == (name != "gateway-0")
-        assert (process["data_directory"] is None) == (name == "manager-0")
+        assert (process["data_directory"] is None) == (name in ("manager-0", "worker-0"))
     assert Path(processes["gateway-0"]["nbd_socket"]).is_socket()
     assert len({node["host"] for node in cluster.get_status()["nodes"]}) == 4
 

@@ -46,7 +46,7 @@ class FaultInjector:
         self.cluster = cluster
         self.recorder = recorder
         self.random = random.Random(seed)
-        self.names = list(cluster.get_processes())
+        self.names = [name for name in cluster.get_processes() if not name.startswith("worker")]
         self.nodes = [name for name in self.names if name.startswith("node")]
 
     def sleep_randomly(self) -> None:

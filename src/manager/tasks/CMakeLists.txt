@@ -1,1 +1,2 @@
-add_component(manager_tasks DEPENDS steadydisk_manager_placement steadydisk_manager_registry)
+add_component(manager_tasks DEPENDS steadydisk_manager_jobs steadydisk_manager_placement
+                                    steadydisk_manager_registry)

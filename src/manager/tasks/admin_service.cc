@@ -4,6 +4,7 @@
 
 #include "access/manager_policy.h"
 #include "access/tenant_policy.h"
+#include "manager/jobs/worker_access.h"
 #include "manager/registry/cluster_version.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_reports.h"
@@ -12,6 +13,7 @@
 #include "manager/tasks/consistency_group_task.h"
 #include "manager/tasks/former_clients.h"
 #include "manager/tasks/gateway_fence_task.h"
+#include "manager/tasks/job_requests.h"
 #include "manager/tasks/limit_tasks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/migration_tasks.h"
@@ -72,7 +74,7 @@ Result<> get_result(const proto::AdminReply& reply) {
 
 AdminService::AdminService(const AdminContext& context, const FailureDetector& detector)
     : context_(context),
-      status_(context_, detector),
+      status_(context_, detector, [this] { return get_backup_status(context_); }),
       scheduler_(
           context_,
           [this](proto::AdminRequest request, Callback<Result<>> on_done) {
@@ -85,6 +87,8 @@ AdminService::AdminService(const AdminContext& context, const FailureDetector& d
       timer_(context.runtime.loop) {
   context_.ledger = &ledger_;
   context_.scheduler = &scheduler_;
+  context_.jobs = &jobs_;
+  context_.dispatcher = &dispatcher_;
 }
 
 void AdminService::handle_request(ConnectionId id, proto::AdminRequest request) {
@@ -125,6 +129,11 @@ Result<> AdminService::admit_request(ConnectionId id, proto::AdminRequest& reque
                       static_cast<int>(request.body_case()));
   }
   const PeerIdentity* peer = context_.server.find_identity(id);
+  if (request.job_attempt_id() != 0) {
+    if (Result<> permitted = authorize_job_request(jobs_, peer, request); !permitted) {
+      return permitted;
+    }
+  }
   const PeerIdentity caller =
       peer != nullptr ? identify_caller(*peer, request) : PeerIdentity{PeerRole::kAdmin};
   const std::string tenant = caller.role == PeerRole::kProvisioner ? caller.name : "";
@@ -246,6 +255,16 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       return scheduler_.change_schedules(request, reply).map([&] {
         return plan_retention_evidence(context_, request.change_schedules());
       });
+    case proto::AdminRequest::kChangeRepositories:
+      return plan_repository_change(context_, request, reply);
+    case proto::AdminRequest::kStartJobs:
+      return plan_job_start(context_, request, reply);
+    case proto::AdminRequest::kListJobs:
+      return fill_job_listing(context_, request.list_jobs().batch_id(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kCancelJobs:
+      return cancel_jobs(context_, request.cancel_jobs().batch_id(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kListBackups:
+      return plan_backup_listing(context_, request.list_backups());
     case proto::AdminRequest::kListVolumes:
       return plan_volume_listing(context_, request.list_volumes(), reply);
     case proto::AdminRequest::kListSnapshots:
@@ -412,6 +431,10 @@ void AdminService::send_reply(Operation& operation) {
   if (operation.on_reply) {
     operation.on_reply(std::move(operation.reply));
     return;
+  }
+  if (const PeerIdentity* peer = context_.server.find_identity(operation.connection_id);
+      peer != nullptr && peer->role == PeerRole::kWorker) {
+    add_worker_tickets(context_, *peer, operation.reply);
   }
   proto::FromManager message;
   proto::AdminReply& reply = *message.mutable_admin_reply() = std::move(operation.reply);

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "manager/jobs/job_dispatcher.h"
 #include "manager/tasks/admin_task.h"
 #include "manager/tasks/cluster_status.h"
 #include "manager/tasks/hold_expirer.h"
@@ -20,6 +21,7 @@ class AdminService {
   AdminService(const AdminContext& context, const FailureDetector& detector);
 
   void handle_request(ConnectionId id, proto::AdminRequest request);
+  JobDispatcher& get_dispatcher() { return dispatcher_; }
   // Takes the records that ClusterState does not hold.
   void load_records(CatalogContents contents) {
     for (auto& [key, value] : contents.converted_records) {
@@ -29,6 +31,7 @@ class AdminService {
     ledger_.load_records(std::move(contents.requests));
     scheduler_.load_schedules(contents.schedules);
     holds_.load_holds();
+    dispatcher_.load_records(contents);
   }
 
  private:
@@ -71,6 +74,8 @@ class AdminService {
   AdminContext context_;
   StatusService status_;
   SnapshotScheduler scheduler_;
+  JobContext jobs_{context_, [this](const auto& name) { return scheduler_.find_schedule(name); }};
+  JobDispatcher dispatcher_{jobs_};
   RecentDeletions recent_deletions_;
   HoldExpirer holds_{context_};
   TenantService tenants_{context_};

@@ -16,15 +16,20 @@
 
 namespace steadydisk {
 
+class JobDispatcher;
 class RequestLedger;
 class SnapshotScheduler;
+struct JobContext;
 
 struct AdminContext : LeaderContext {
   NodeRegistry& nodes;
   LinkChecker& links;
   MembershipPlanner& planner;
-  RequestLedger* ledger = nullptr;               // AdminService sets it.
-  const SnapshotScheduler* scheduler = nullptr;  // Likewise.
+  // AdminService sets these.
+  RequestLedger* ledger = nullptr;
+  const SnapshotScheduler* scheduler = nullptr;
+  JobContext* jobs = nullptr;
+  JobDispatcher* dispatcher = nullptr;
 };
 
 // Waits, for a bounded time, until the gateways that are up have applied a change.

@@ -392,8 +392,12 @@ class StatusService::StatusBuilder {
   std::set<std::string> unavailable_volume_names_;
 };
 
-StatusService::StatusService(const LeaderContext& context, const FailureDetector& detector)
-    : context_(context), detector_(detector), timer_(context.runtime.loop) {}
+StatusService::StatusService(const LeaderContext& context, const FailureDetector& detector,
+                             std::function<proto::BackupStatus()> get_backup_status)
+    : context_(context),
+      detector_(detector),
+      get_backup_status_(std::move(get_backup_status)),
+      timer_(context.runtime.loop) {}
 
 StatusService::~StatusService() = default;
 
@@ -424,6 +428,10 @@ void StatusService::run_step() {
       const auto [id, request_id] = key;
       proto::AdminReply& reply = *message.mutable_admin_reply();
       reply.set_request_id(request_id);
+      reply.mutable_status()->clear_backups();
+      if (request.with_backups()) {
+        *reply.mutable_status()->mutable_backups() = get_backup_status_();
+      }
       reply.clear_late_write_counts();
       if (request.with_late_write_counts()) {
         list_late_write_counts(context_.state, context_.get_unix_seconds(), kMaxLateWriteCounters,

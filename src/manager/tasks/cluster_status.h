@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <utility>
@@ -12,7 +13,8 @@ namespace steadydisk {
 // loss all groups are unsettled. Requests that arrive during one assessment share the next.
 class StatusService {
  public:
-  StatusService(const LeaderContext& context, const FailureDetector& detector);
+  StatusService(const LeaderContext& context, const FailureDetector& detector,
+                std::function<proto::BackupStatus()> get_backup_status);
   ~StatusService();
 
   void handle_request(ConnectionId id, const proto::AdminRequest& request);
@@ -25,6 +27,7 @@ class StatusService {
 
   const LeaderContext& context_;
   const FailureDetector& detector_;
+  std::function<proto::BackupStatus()> get_backup_status_;
   std::unique_ptr<StatusBuilder> builder_;
   Requests served_requests_;  // By `builder_`.
   Requests waiting_requests_;

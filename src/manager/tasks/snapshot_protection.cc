@@ -1,6 +1,7 @@
 #include "manager/tasks/snapshot_protection.h"
 
 #include "base/export_name.h"
+#include "manager/jobs/job_rules.h"
 #include "manager/state/volume_copy.h"
 #include "manager/tasks/listing.h"
 
@@ -14,10 +15,13 @@ bool is_report_awaited(const GatewayState& gateway) {
 }
 
 // Empty if there is none.
-std::string describe_reader(const LeaderContext& context, const VolumeState& volume,
+std::string describe_reader(const AdminContext& context, const VolumeState& volume,
                             const proto::SnapshotRecord& snapshot) {
   if (!snapshot.holds().empty()) {
     return "an export or a diff";
+  }
+  if (is_snapshot_in_use(*context.jobs, snapshot)) {
+    return "an unfinished backup";
   }
   for (const std::string& name : volume.gateway_names) {
     const GatewayState& gateway = *context.state.find_gateway(name);
@@ -52,7 +56,7 @@ bool has_snapshot_client(const GatewayState& gateway, const proto::SnapshotRecor
          (!gateway.is_up() && std::ranges::any_of(gateway.clients.clients(), is_client));
 }
 
-Result<> check_snapshot_deletable(const LeaderContext& context, const VolumeState& volume,
+Result<> check_snapshot_deletable(const AdminContext& context, const VolumeState& volume,
                                   const proto::SnapshotRecord& snapshot, bool ignores_readers) {
   const auto refuse = [&](std::string_view cause) {
     return make_error(ErrorCode::kFailedPrecondition, "snapshot '{}@{}' {}", volume.record.name(),

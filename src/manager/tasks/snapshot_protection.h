@@ -1,6 +1,6 @@
 #pragma once
 
-#include "manager/server/leader_context.h"
+#include "manager/tasks/admin_task.h"
 
 namespace steadydisk {
 
@@ -13,7 +13,7 @@ bool has_snapshot_client(const GatewayState& gateway, const proto::SnapshotRecor
 // Fails with the reason if the snapshot is protected, attached, the base of an import or, unless
 // `ignores_readers`, being read. A reader whose snapshot is deleted all the same gets an error, so
 // this check may depend on clocks and heartbeats.
-Result<> check_snapshot_deletable(const LeaderContext& context, const VolumeState& volume,
+Result<> check_snapshot_deletable(const AdminContext& context, const VolumeState& volume,
                                   const proto::SnapshotRecord& snapshot, bool ignores_readers);
 
 // Adds, renews or removes the hold of `holder_id`.

@@ -5,6 +5,7 @@
 
 #include "base/utf8.h"
 #include "catalog/deleted_runs.h"
+#include "manager/jobs/job_rules.h"
 #include "manager/state/names.h"
 #include "manager/state/rollback_evidence.h"
 #include "manager/tasks/listing.h"
@@ -36,6 +37,17 @@ std::string make_snapshot_name(const std::string& schedule_name, int64_t due_tim
          absl::FormatTime("-%Y%m%d-%H%M%S", absl::FromUnixSeconds(due_time), absl::UTCTimeZone());
 }
 
+Result<> validate_backup_settings(const JobContext& jobs, const proto::Schedule& schedule) {
+  if (schedule.repository().empty() && schedule.backup_keep_count() == 0) {
+    return {};
+  }
+  if (schedule.backup_keep_count() == 0 || schedule.backup_keep_count() > kMaxKeepCount) {
+    return make_error(ErrorCode::kInvalidArgument, "backup_keep_count={} must be from 1 to {}",
+                      schedule.backup_keep_count(), kMaxKeepCount);
+  }
+  return jobs.repositories.find_repository(schedule.repository()).map([](const auto*) {});
+}
+
 Result<> validate_schedule(ClusterState& state, const proto::Schedule& schedule) {
   if (schedule.interval_seconds() == 0 || schedule.interval_seconds() > kMaxIntervalSeconds ||
       schedule.offset_seconds() >= schedule.interval_seconds()) {
@@ -63,27 +75,6 @@ Result<> validate_schedule(ClusterState& state, const proto::Schedule& schedule)
   return validate_name("schedule", schedule.name()).and_then([&] {
     return validate_name("snapshot", make_snapshot_name(schedule.name(), 0));
   });
-}
-
-// Omits the volumes that have been deleted since the schedule was set.
-std::vector<VolumeState*> list_scheduled_volumes(ClusterState& state,
-                                                 const proto::Schedule& schedule) {
-  if (!schedule.consistency_group().empty()) {
-    return state.list_consistency_group(schedule.consistency_group());
-  }
-  const absl::btree_set<std::string> names(schedule.volumes().begin(), schedule.volumes().end());
-  std::vector<VolumeState*> volumes;
-  if (names.empty()) {
-    for (const auto& [name, volume] : state.get_volumes()) {
-      volumes.push_back(volume);
-    }
-  }
-  for (const std::string& name : names) {
-    if (VolumeState* volume = state.find_volume(name)) {
-      volumes.push_back(volume);
-    }
-  }
-  return volumes;
 }
 
 const proto::SnapshotRecord* find_snapshot_if_ready(const VolumeState& volume,
@@ -133,6 +124,26 @@ void add_name(const VolumeState& volume, const std::string& snapshot,
 }
 
 }  // namespace
+
+std::vector<VolumeState*> list_scheduled_volumes(ClusterState& state,
+                                                 const proto::Schedule& schedule) {
+  if (!schedule.consistency_group().empty()) {
+    return state.list_consistency_group(schedule.consistency_group());
+  }
+  const absl::btree_set<std::string> names(schedule.volumes().begin(), schedule.volumes().end());
+  std::vector<VolumeState*> volumes;
+  if (names.empty()) {
+    for (const auto& [name, volume] : state.get_volumes()) {
+      volumes.push_back(volume);
+    }
+  }
+  for (const std::string& name : names) {
+    if (VolumeState* volume = state.find_volume(name)) {
+      volumes.push_back(volume);
+    }
+  }
+  return volumes;
+}
 
 SnapshotScheduler::SnapshotScheduler(const AdminContext& context, Executor executor)
     : context_(context), executor_(std::move(executor)), timer_(context.runtime.loop) {}
@@ -192,7 +203,10 @@ Result<> SnapshotScheduler::set_schedule(const proto::Schedule& schedule) {
     return make_error(ErrorCode::kFailedPrecondition, "the cluster already has {} schedules",
                       entries_.size());
   }
-  return validate_schedule(context_.state, schedule).map([&] {
+  const Result<> valid = validate_schedule(context_.state, schedule).and_then([&] {
+    return validate_backup_settings(*context_.jobs, schedule);
+  });
+  return valid.map([&] {
     Entry& entry = entries_[schedule.name()];
     const proto::Schedule previous = std::exchange(entry.record, schedule);
     // Setting the same times again must not skip a run that is due.
@@ -213,6 +227,20 @@ Result<> SnapshotScheduler::set_schedule(const proto::Schedule& schedule) {
     context_.state.get_writer().put_record(entry.record);
     timer_.start(kCheckInterval, [this] { check_schedules(); });
   });
+}
+
+const proto::Schedule* SnapshotScheduler::find_schedule(const std::string& name) const {
+  const auto entry = entries_.find(name);
+  return entry == entries_.end() ? nullptr : &entry->second.record;
+}
+
+std::vector<const proto::Schedule*> SnapshotScheduler::list_schedules() const {
+  std::vector<const proto::Schedule*> schedules;
+  schedules.reserve(entries_.size());
+  for (const auto& [name, entry] : entries_) {
+    schedules.push_back(&entry.record);
+  }
+  return schedules;
 }
 
 void SnapshotScheduler::check_schedules() {
@@ -244,7 +272,8 @@ void SnapshotScheduler::start_run(Entry& entry, int64_t due_time) {
   }
   entry.is_running = true;
   const auto execute_request = [this, &entry](const proto::AdminRequest& request, auto on_done) {
-    if (request.create_snapshots().names().empty() && request.delete_snapshots().names().empty()) {
+    if (request.create_snapshots().names().empty() && request.delete_snapshots().names().empty() &&
+        !request.has_start_jobs()) {
       on_done(Result<>());
     } else {
       executor_(request, entry.lifetime.bind(std::move(on_done)));
@@ -256,8 +285,12 @@ void SnapshotScheduler::start_run(Entry& entry, int64_t due_time) {
       select_missing_snapshots(record, due_time, *creation.mutable_create_snapshots());
   execute_request(creation, [=, this, &entry](const Result<>& created) {
     execute_request(
-        make_deletion(entry.record, due_time), [=, this, &entry](const Result<>& deleted) {
-          finish_run(entry, due_time, !created ? created : !deleted ? deleted : selected);
+        make_backup(entry.record, due_time), [=, this, &entry](const Result<>& started) {
+          const Result<> added = !created ? created : started;
+          execute_request(
+              make_deletion(entry.record, due_time), [=, this, &entry](const Result<>& deleted) {
+                finish_run(entry, due_time, !added ? added : !deleted ? deleted : selected);
+              });
         });
   });
 }
@@ -367,8 +400,31 @@ Result<> SnapshotScheduler::select_missing_snapshots(const proto::Schedule& sche
 bool SnapshotScheduler::is_snapshot_expired(const VolumeState& volume,
                                             const proto::SnapshotRecord& snapshot) const {
   const auto entry = entries_.find(snapshot.schedule());
-  return entry != entries_.end() &&
+  return entry != entries_.end() && !context_.jobs->repositories.is_base_snapshot(snapshot) &&
          std::ranges::count(list_expired_snapshots(entry->second.record, volume), &snapshot) > 0;
+}
+
+// A repeated run omits the snapshots that have a job, or whose backup exists.
+proto::AdminRequest SnapshotScheduler::make_backup(const proto::Schedule& schedule,
+                                                   int64_t due_time) const {
+  proto::AdminRequest request;
+  if (schedule.repository().empty()) {
+    return request;
+  }
+  const std::string name = make_snapshot_name(schedule.name(), due_time);
+  for (const VolumeState* volume : list_scheduled_volumes(context_.state, schedule)) {
+    const proto::SnapshotRecord* snapshot = find_snapshot_if_ready(*volume, name);
+    if (snapshot != nullptr && is_from_latest_run(schedule, snapshot) &&
+        !is_backup_started(*context_.jobs, schedule.repository(), *snapshot)) {
+      proto::StartJobs& start = *request.mutable_start_jobs();
+      start.set_repository(schedule.repository());
+      start.set_schedule(schedule.name());
+      proto::BackupSelection& selection = *start.mutable_backups()->add_snapshots();
+      selection.set_volume(volume->record.name());
+      selection.set_snapshot(name);
+    }
+  }
+  return request;
 }
 
 // A snapshot that cannot be deleted now is left for a later run.
@@ -387,7 +443,8 @@ proto::AdminRequest SnapshotScheduler::make_deletion(const proto::Schedule& sche
       continue;
     }
     for (const proto::SnapshotRecord* snapshot : list_expired_snapshots(schedule, *volume)) {
-      if (check_snapshot_deletable(context_, *volume, *snapshot, /*ignores_readers=*/false)) {
+      if (!context_.jobs->repositories.is_base_snapshot(*snapshot) &&
+          check_snapshot_deletable(context_, *volume, *snapshot, /*ignores_readers=*/false)) {
         add_name(*volume, snapshot->name(), *request.mutable_delete_snapshots());
       }
     }

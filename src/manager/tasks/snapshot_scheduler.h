@@ -8,7 +8,12 @@
 
 namespace steadydisk {
 
-// Takes the snapshots of the schedules, and deletes those beyond each one's keep_count.
+// Omits the volumes that have been deleted since the schedule was set.
+std::vector<VolumeState*> list_scheduled_volumes(ClusterState& state,
+                                                 const proto::Schedule& schedule);
+
+// Takes the snapshots of the schedules, starts their backups, and deletes the snapshots beyond each
+// one's keep_count.
 //
 // A snapshot is named after the time at which it was due, and a run is recorded only once it has
 // succeeded for every volume. So any leader can repeat a run, which then does only what is missing.
@@ -21,6 +26,8 @@ class SnapshotScheduler {
 
   void load_schedules(const std::vector<proto::Schedule>& schedules);
   Result<> change_schedules(const proto::AdminRequest& admin_request, proto::AdminReply& reply);
+  const proto::Schedule* find_schedule(const std::string& name) const;
+  std::vector<const proto::Schedule*> list_schedules() const;
   // True if its schedule still exists and does not keep it. `snapshot` must be in `volume`.
   bool is_snapshot_expired(const VolumeState& volume, const proto::SnapshotRecord& snapshot) const;
 
@@ -41,6 +48,7 @@ class SnapshotScheduler {
   // Fails if it has to omit a volume that needs the snapshot, and still selects the others.
   Result<> select_missing_snapshots(const proto::Schedule& schedule, int64_t due_time,
                                     proto::SnapshotSelection& selection) const;
+  proto::AdminRequest make_backup(const proto::Schedule& schedule, int64_t due_time) const;
   proto::AdminRequest make_deletion(const proto::Schedule& schedule, int64_t due_time) const;
 
   const AdminContext& context_;

@@ -53,6 +53,8 @@ Result<> validate_header(const BackupHeader& header) {
   check_name("name", snapshot.name, 1);
   check_name("identity", snapshot.identity, 1);
   check_name("cut_identity", snapshot.cut_identity, header.group_commit_id.empty() ? 0 : 1);
+  check_name("consistency_group", snapshot.consistency_group, 0);
+  check_name("schedule", snapshot.schedule, 0);
   check_name("base_identity", header.base_identity, 0);
   check_field("created_unix_seconds", snapshot.created_unix_seconds,
               snapshot.created_unix_seconds <= kMaxUnixSeconds);

@@ -31,9 +31,11 @@ struct SnapshotDescription {
   uint64_t size_bytes = 0;
   VolumeLayout layout;
   VolumeKey key;
+  std::string consistency_group;  // Empty for none.
+  std::string schedule;           // That has started the backup, and prunes it. Empty for none.
 
   STEADYDISK_FIELDS(volume, name, identity, cut_identity, created_unix_seconds, size_bytes, layout,
-                    key)
+                    key, consistency_group, schedule)
   bool operator==(const SnapshotDescription&) const = default;
   uint64_t get_block_count() const { return (size_bytes + kBlockSize - 1) / kBlockSize; }
 };

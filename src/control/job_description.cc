@@ -1,0 +1,68 @@
+#include "control/job_description.h"
+
+#include <absl/strings/escaping.h>
+
+#include <span>
+
+#include "base/checksum.h"
+#include "base/utf8.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kMaxErrorBytes = 1000;
+
+std::string join_names(const std::string& volume, const std::string& snapshot) {
+  return snapshot.empty() ? volume : volume + "@" + snapshot;
+}
+
+}  // namespace
+
+std::string make_lineage_prefix(const std::string& volume_name) {
+  return fmt::format("{:016x}-", compute_hash(std::as_bytes(std::span(volume_name))));
+}
+
+std::string make_shard_prefix(uint32_t shard) { return fmt::format("{:02x}", shard); }
+
+std::string get_job_kind(const proto::Job& job) {
+  const auto* field = proto::Job::descriptor()->FindFieldByNumber(job.kind_case());
+  return field != nullptr ? field->name() : "unknown";
+}
+
+std::string format_selection(const proto::BackupSelection& selection) {
+  return !selection.id().empty()
+             ? selection.id()
+             : join_names(is_sharded(selection) ? "*" : selection.volume(), selection.snapshot());
+}
+
+std::string format_job_subject(const proto::Job& job) {
+  if (job.has_verify()) {
+    return format_selection(job.verify().selection());
+  }
+  if (job.volumes().empty()) {
+    return job.repository();
+  }
+  const std::string first = join_names(job.volumes(0).name(), job.volumes(0).snapshot());
+  return job.volumes_size() == 1 ? first
+                                 : fmt::format("{} and {} more", first, job.volumes_size() - 1);
+}
+
+std::string format_job_error(const Error& error) {
+  const bool is_utf8 = google::protobuf::internal::IsStructurallyValidUTF8(error.message);
+  return truncate_utf8(is_utf8 ? error.message : absl::CHexEscape(error.message), kMaxErrorBytes);
+}
+
+void set_job_error(proto::JobResult& result, const Error& error) {
+  result.set_error_code(static_cast<uint32_t>(error.code));
+  result.set_error(format_job_error(error));
+}
+
+Result<> get_job_status(const proto::JobResult& result) {
+  if (result.error_code() == 0) {
+    return {};
+  }
+  return make_error(static_cast<ErrorCode>(result.error_code()), "{}",
+                    truncate_utf8(result.error(), kMaxErrorBytes));
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "base/version.h"
+#include "control/jobs.pb.h"
+
+// What the manager and the workers agree on.
+namespace steadydisk {
+
+inline constexpr FormatVersion kJobVersion = 4;
+inline constexpr Duration kWorkerHeartbeatInterval = 1s;
+// Each worker runs up to this many queries besides its jobs, so none waits for a transfer.
+inline constexpr size_t kQuerySlotCount = 4;
+
+// A lineage's name starts with a hash of its volume's name. So one listing finds a volume's
+// backups, and the first two digits split a repository into even shards.
+inline constexpr uint32_t kShardCount = 256;
+std::string make_lineage_prefix(const std::string& volume_name);
+std::string make_shard_prefix(uint32_t shard);
+
+inline bool is_query(const proto::Job& job) { return job.has_list() || job.has_initialize(); }
+// Without a volume or an id, it covers all shards.
+inline bool is_sharded(const proto::BackupSelection& selection) {
+  return selection.volume().empty() && selection.id().empty();
+}
+
+// Such as "backup".
+std::string get_job_kind(const proto::Job& job);
+// Such as "db@monday".
+std::string format_selection(const proto::BackupSelection& selection);
+std::string format_job_subject(const proto::Job& job);
+
+// Bounds the message, and makes it valid UTF-8.
+std::string format_job_error(const Error& error);
+void set_job_error(proto::JobResult& result, const Error& error);
+Result<> get_job_status(const proto::JobResult& result);
+
+}  // namespace steadydisk

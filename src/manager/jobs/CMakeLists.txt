@@ -1,0 +1,1 @@
+add_component(manager_jobs DEPENDS steadydisk_manager_server)

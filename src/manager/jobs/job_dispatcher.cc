@@ -1,0 +1,159 @@
+#include "manager/jobs/job_dispatcher.h"
+
+#include <algorithm>
+
+#include "control/job_description.h"
+#include "manager/jobs/job_rules.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kAttemptTimeout = 15 * kWorkerHeartbeatInterval;
+// A running worker has reconnected by then, and a killed one's jobs should not wait longer.
+constexpr Duration kReconnectTimeout = 3 * kWorkerHeartbeatInterval;
+constexpr Duration kStepInterval = 100ms;
+constexpr size_t kMaxCatalogBacklog = 3;
+
+}  // namespace
+
+void JobDispatcher::load_records(const CatalogContents& contents) {
+  context_.repositories.load_records(contents);
+  context_.queue.load_records(contents, context_.leader.get_time() + kAttemptTimeout);
+  schedule_dispatch();
+}
+
+void JobDispatcher::handle_heartbeat(ConnectionId id, const proto::WorkerHeartbeat& heartbeat) {
+  const Instant now = context_.leader.get_time();
+  workers_[id] = {heartbeat.name(), heartbeat.slot_count(), now};
+  proto::FromManager reply;
+  for (const proto::WorkerHeartbeat::Attempt& attempt : heartbeat.attempts()) {
+    JobEntry* entry = context_.queue.find_attempt(attempt.id());
+    const bool is_current = entry != nullptr && entry->record.worker() == heartbeat.name();
+    if (is_current && !attempt.has_result()) {
+      entry->connection_id = id;
+      entry->expiry_time = now + kAttemptTimeout;
+      entry->done_fraction = attempt.done_fraction();
+      continue;
+    }
+    if (is_current) {
+      finish_attempt(context_, *entry, attempt.result());
+    }
+    reply.mutable_worker_update()->add_released_attempt_ids(attempt.id());
+  }
+  if (reply.has_worker_update()) {
+    context_.leader.send_when_durable(id, std::move(reply));
+  }
+  schedule_dispatch();
+}
+
+void JobDispatcher::handle_close(ConnectionId id) {
+  if (workers_.erase(id) == 0) {
+    return;
+  }
+  for (const auto& [attempt_id, entry] : context_.queue.get_attempts()) {
+    if (entry->connection_id == id) {
+      entry->expiry_time =
+          std::min(entry->expiry_time, context_.leader.get_time() + kReconnectTimeout);
+    }
+  }
+}
+
+void JobDispatcher::schedule_dispatch() {
+  if (!context_.queue.get_jobs().empty()) {
+    timer_.start(0ns, [this] { run_step(); });
+  }
+}
+
+std::vector<std::string> JobDispatcher::list_worker_names() const {
+  std::vector<std::string> names;
+  for (const auto& [id, worker] : workers_) {
+    if (context_.leader.get_time() - worker.heartbeat_time < kAttemptTimeout) {
+      names.push_back(worker.name);
+    }
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+void JobDispatcher::run_step() {
+  expire_attempts();
+  for (auto& [id, worker] : workers_) {
+    worker.job_count = worker.query_count = 0;
+  }
+  for (const auto& [attempt_id, entry] : context_.queue.get_attempts()) {
+    if (const auto worker = workers_.find(entry->connection_id); worker != workers_.end()) {
+      ++(is_query(entry->record.job()) ? worker->second.query_count : worker->second.job_count);
+    }
+  }
+  dispatch_jobs(/*selects_queries=*/true);
+  have_nodes_reported_ = have_nodes_reported_ || !context_.leader.state.has_unreported_node();
+  if (have_nodes_reported_) {
+    dispatch_jobs(/*selects_queries=*/false);
+  }
+  if (!context_.queue.get_jobs().empty()) {
+    timer_.start(kStepInterval, [this] { run_step(); });
+  }
+}
+
+void JobDispatcher::expire_attempts() {
+  std::vector<JobEntry*> expired_entries;
+  for (const auto& [attempt_id, entry] : context_.queue.get_attempts()) {
+    if (entry->expiry_time <= context_.leader.get_time()) {
+      expired_entries.push_back(entry);
+    }
+  }
+  for (JobEntry* entry : expired_entries) {
+    proto::JobResult result;
+    set_job_error(
+        result, {ErrorCode::kUnavailable,
+                 fmt::format("worker '{}' has stopped reporting the job", entry->record.worker())});
+    finish_attempt(context_, *entry, result);
+  }
+}
+
+void JobDispatcher::dispatch_jobs(bool selects_queries) {
+  const auto count_free_slots = [&](const auto& item) -> size_t {
+    const Worker& worker = item.second;
+    const size_t limit =
+        selects_queries ? std::min(kQuerySlotCount, worker.slot_count) : worker.slot_count;
+    const size_t used_count = selects_queries ? worker.query_count : worker.job_count;
+    const bool is_silent = context_.leader.get_time() - worker.heartbeat_time > kReconnectTimeout;
+    return is_silent ? 0 : limit - std::min(limit, used_count);
+  };
+  while (!workers_.empty() &&
+         context_.leader.state.get_writer().get_backlog() < kMaxCatalogBacklog) {
+    auto& idlest = *std::ranges::max_element(workers_, {}, count_free_slots);
+    JobEntry* entry =
+        count_free_slots(idlest) > 0 ? context_.queue.take_ready_job(selects_queries) : nullptr;
+    if (entry == nullptr) {
+      return;
+    }
+    if (assign_job(*entry, idlest.first, idlest.second)) {
+      ++(selects_queries ? idlest.second.query_count : idlest.second.job_count);
+    }
+  }
+}
+
+bool JobDispatcher::assign_job(JobEntry& entry, ConnectionId id, const Worker& worker) {
+  proto::Job& job = *entry.record.mutable_job();
+  proto::FromManager message;
+  proto::JobAssignment& assignment = *message.mutable_worker_update()->add_assignments();
+  assignment.set_attempt_id(context_.leader.state.allocate_id());
+  if (job.has_initialize()) {
+    *assignment.mutable_repository() = job.initialize().repository();
+  } else if (const Result<> prepared = prepare_attempt(context_, job, assignment.attempt_id())) {
+    *assignment.mutable_repository() =
+        context_.repositories.get_entries().at(job.repository()).record;
+  } else {
+    context_.queue.fail_job(entry, prepared.error());
+    return false;
+  }
+  *assignment.mutable_job() = job;
+  entry.connection_id = id;
+  entry.expiry_time = context_.leader.get_time() + kAttemptTimeout;
+  context_.queue.start_attempt(entry, assignment.attempt_id(), worker.name);
+  context_.leader.send_when_durable(id, std::move(message));
+  return true;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "manager/jobs/job_context.h"
+
+namespace steadydisk {
+
+// Assigns waiting jobs to the connected workers, and ends each attempt that no worker reports.
+//
+// An attempt outlives connections and leaders, so a failover repeats no transfer. Its timeout
+// affects only latency: the repository's protocol fences an attempt that continues after it.
+class JobDispatcher {
+ public:
+  explicit JobDispatcher(JobContext& context)
+      : context_(context), timer_(context.leader.runtime.loop) {}
+
+  void load_records(const CatalogContents& contents);
+  void handle_heartbeat(ConnectionId id, const proto::WorkerHeartbeat& heartbeat);
+  void handle_close(ConnectionId id);
+  // Call after adding a job.
+  void schedule_dispatch();
+
+  std::vector<std::string> list_worker_names() const;
+
+ private:
+  struct Worker {
+    std::string name;
+    size_t slot_count = 0;
+    Instant heartbeat_time;
+    // Recounted for each dispatch.
+    size_t job_count = 0;
+    size_t query_count = 0;
+  };
+
+  void run_step();
+  void expire_attempts();
+  void dispatch_jobs(bool selects_queries);
+  // Returns false if the job has ended instead.
+  bool assign_job(JobEntry& entry, ConnectionId id, const Worker& worker);
+
+  JobContext& context_;
+  std::map<ConnectionId, Worker> workers_;
+  // Jobs wait for it: the reports may show that the catalog is old.
+  bool have_nodes_reported_ = false;
+  Timer timer_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,98 @@
+#include "manager/jobs/job_listing.h"
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "control/job_description.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr int kMaxListedJobCount = 1000;
+
+proto::JobInfo make_job_info(const JobEntry& entry) {
+  const proto::JobRecord& record = entry.record;
+  proto::JobInfo info;
+  info.set_batch_id(record.batch_id());
+  info.set_kind(get_job_kind(record.job()));
+  info.set_repository(record.job().repository());
+  info.set_subject(format_job_subject(record.job()));
+  info.set_schedule(record.job().schedule());
+  info.set_worker(record.worker());
+  info.set_done_fraction(entry.done_fraction);
+  info.set_failure_count(record.failure_count());
+  info.set_last_error(record.last_error());
+  return info;
+}
+
+bool is_overdue(const proto::LineageRecord& lineage, const BackupAgeLimits& max_age_seconds,
+                int64_t now) {
+  const auto limits = max_age_seconds.find(lineage.repository());
+  if (limits == max_age_seconds.end() || !limits->second.contains(lineage.volume_id())) {
+    return false;
+  }
+  const int64_t start_time = lineage.has_newest_backup()
+                                 ? lineage.newest_backup().snapshot_unix_seconds()
+                                 : lineage.created_unix_seconds();
+  return now - start_time > limits->second.at(lineage.volume_id());
+}
+
+}  // namespace
+
+Result<proto::JobListing> list_jobs(const JobContext& context, uint64_t batch_id) {
+  proto::JobListing listing;
+  if (const proto::JobBatch* batch = context.queue.find_batch(batch_id)) {
+    *listing.mutable_batch() = *batch;
+  } else if (batch_id != 0) {
+    return make_error(ErrorCode::kNotFound, "batch {} does not exist, or has expired", batch_id);
+  }
+  std::array<std::vector<const JobEntry*>, 3> entries_by_rank;
+  for (const auto& [id, entry] : context.queue.get_jobs()) {
+    const proto::JobRecord& record = entry.record;
+    if (batch_id == 0 || batch_id == record.batch_id()) {
+      const size_t waiting_rank = record.failure_count() > 0 ? 1 : 2;
+      entries_by_rank[record.attempt_id() != 0 ? 0 : waiting_rank].push_back(&entry);
+    }
+  }
+  for (const std::vector<const JobEntry*>& entries : entries_by_rank) {
+    for (size_t index = 0; index < entries.size() && listing.jobs_size() < kMaxListedJobCount;
+         ++index) {
+      *listing.add_jobs() = make_job_info(*entries[index]);
+    }
+  }
+  return listing;
+}
+
+proto::BackupStatus make_backup_status(const JobContext& context,
+                                       const BackupAgeLimits& max_age_seconds) {
+  proto::BackupStatus status;
+  const int64_t now = context.leader.get_unix_seconds();
+  for (const auto& [name, repository] : context.repositories.get_entries()) {
+    *status.add_repositories() = repository.record;
+    for (const auto& [volume_id, lineage] : repository.lineages) {
+      if (const VolumeState* volume = context.leader.state.find_volume(volume_id)) {
+        proto::VolumeBackup& backup = *status.add_volumes();
+        backup.set_volume(volume->record.name());
+        backup.set_repository(name);
+        backup.set_snapshot(lineage.newest_backup().snapshot());
+        backup.set_snapshot_unix_seconds(lineage.newest_backup().snapshot_unix_seconds());
+        backup.set_is_overdue(is_overdue(lineage, max_age_seconds, now));
+      }
+    }
+  }
+  status.set_unfinished_job_count(context.queue.get_jobs().size());
+  for (const auto& [id, entry] : context.queue.get_jobs()) {
+    if (entry.record.failure_count() == 0) {
+      continue;
+    }
+    status.set_failing_job_count(status.failing_job_count() + 1);
+    if (status.last_error().empty()) {
+      status.set_last_error(
+          fmt::format("{}: {}", format_job_subject(entry.record.job()), entry.record.last_error()));
+    }
+  }
+  return status;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,244 @@
+#include "manager/jobs/job_queue.h"
+
+#include <algorithm>
+
+#include "control/job_description.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kMaxBatchCount = 10'000;
+constexpr int64_t kBatchRetentionSeconds = int64_t{7} * 24 * 3600;
+constexpr int kMaxBatchErrorCount = 10;
+
+std::vector<std::string> list_locks(const proto::Job& job) {
+  std::vector<std::string> locks;
+  for (const proto::JobVolume& volume : job.volumes()) {
+    locks.push_back(volume.lineage_volume_id() == 0
+                        ? volume.name()
+                        : fmt::format("{} {}", job.repository(), volume.lineage_volume_id()));
+  }
+  return locks;
+}
+
+void add_result(const proto::Job& job, const proto::JobResult& result, proto::JobBatch& batch) {
+  if (const Result<> status = get_job_status(result)) {
+    batch.set_succeeded_count(batch.succeeded_count() + 1);
+  } else {
+    batch.set_failed_count(batch.failed_count() + 1);
+    if (batch.errors_size() < kMaxBatchErrorCount) {
+      batch.add_errors(fmt::format("{}: {}", format_job_subject(job), status.error().message));
+    }
+    if (batch.first_error_code() == 0) {
+      batch.set_first_error_code(result.error_code());
+    }
+  }
+  proto::JobTotals& totals = *batch.mutable_totals();
+  totals.set_backup_count(totals.backup_count() + result.totals().backup_count());
+  totals.set_data_bytes(totals.data_bytes() + result.totals().data_bytes());
+  totals.set_refused_object_count(totals.refused_object_count() +
+                                  result.totals().refused_object_count());
+}
+
+}  // namespace
+
+void JobQueue::load_records(const CatalogContents& contents, Instant attempt_expiry_time) {
+  for (const proto::JobBatch& batch : contents.batches) {
+    batches_[batch.id()] = batch;
+    batch_ids_by_request_[batch.request_id()] = batch.id();
+  }
+  for (const proto::JobRecord& record : contents.jobs) {
+    insert_job(record).expiry_time = attempt_expiry_time;
+  }
+}
+
+uint64_t JobQueue::add_batch(const std::string& kind, const std::string& repository) {
+  for (auto oldest = batches_.begin(); oldest != batches_.end();) {
+    const proto::JobBatch& batch = oldest->second;
+    if (batches_.size() < kMaxBatchCount &&
+        batch.created_unix_seconds() + kBatchRetentionSeconds > context_.get_unix_seconds()) {
+      break;
+    }
+    if (batch.succeeded_count() + batch.failed_count() < batch.job_count()) {
+      ++oldest;
+      continue;
+    }
+    context_.state.get_writer().erase_record(batch);
+    batch_ids_by_request_.erase(batch.request_id());
+    oldest = batches_.erase(oldest);
+  }
+  const uint64_t id = context_.state.allocate_id();
+  proto::JobBatch& batch = batches_[id];
+  batch.set_id(id);
+  batch.set_kind(kind);
+  batch.set_repository(repository);
+  batch.set_created_unix_seconds(context_.get_unix_seconds());
+  batch.mutable_totals();
+  return id;
+}
+
+void JobQueue::seal_batch(uint64_t batch_id, uint64_t request_id) {
+  proto::JobBatch& batch = batches_.at(batch_id);
+  batch.set_request_id(request_id);
+  batch_ids_by_request_[request_id] = batch_id;
+  context_.state.get_writer().put_record(batch);
+}
+
+const proto::JobBatch* JobQueue::find_batch(uint64_t batch_id) const {
+  const auto batch = batches_.find(batch_id);
+  return batch == batches_.end() ? nullptr : &batch->second;
+}
+
+const proto::JobBatch* JobQueue::find_sealed_batch(uint64_t request_id) const {
+  const auto id = batch_ids_by_request_.find(request_id);
+  return request_id == 0 || id == batch_ids_by_request_.end() ? nullptr : find_batch(id->second);
+}
+
+JobEntry& JobQueue::add_job(proto::Job job, uint64_t batch_id, int64_t deadline_unix_seconds) {
+  proto::JobRecord record;
+  record.set_id(context_.state.allocate_id());
+  record.set_batch_id(batch_id);
+  record.set_deadline_unix_seconds(deadline_unix_seconds);
+  *record.mutable_job() = std::move(job);
+  if (batch_id != 0) {
+    proto::JobBatch& batch = batches_.at(batch_id);
+    batch.set_job_count(batch.job_count() + 1);
+    context_.state.get_writer().reserve_changes(2);
+    context_.state.get_writer().put_record(batch);
+  }
+  JobEntry& entry = insert_job(std::move(record));
+  save_job(entry);
+  return entry;
+}
+
+JobEntry& JobQueue::insert_job(proto::JobRecord record) {
+  const uint64_t id = record.id();
+  JobEntry& entry = jobs_[id];
+  entry.record = std::move(record);
+  for (const proto::JobVolume& volume : entry.record.job().volumes()) {
+    jobs_by_volume_[{volume.lineage_volume_id(), id}] = &entry;
+  }
+  if (entry.record.attempt_id() != 0) {
+    acquire_locks(entry);
+  } else {
+    mark_ready(id);
+  }
+  return entry;
+}
+
+void JobQueue::save_job(const JobEntry& entry) {
+  if (!is_query(entry.record.job())) {
+    context_.state.get_writer().put_record(entry.record);
+  }
+}
+
+void JobQueue::mark_ready(uint64_t job_id) {
+  if (const JobEntry* entry = find_job(job_id)) {
+    ready_ids_[is_query(entry->record.job()) ? 1 : 0].emplace(entry->record.deadline_unix_seconds(),
+                                                              job_id);
+  }
+}
+
+JobEntry* JobQueue::take_ready_job(bool selects_query) {
+  while (!delayed_ids_.empty() && delayed_ids_.begin()->first <= context_.get_time()) {
+    mark_ready(delayed_ids_.extract(delayed_ids_.begin()).mapped());
+  }
+  auto& ready_ids = ready_ids_[selects_query ? 1 : 0];
+  while (!ready_ids.empty()) {
+    JobEntry& entry = jobs_.at(ready_ids.extract(ready_ids.begin()).value().second);
+    const std::vector<std::string> locks = list_locks(entry.record.job());
+    const auto held_lock = std::ranges::find_if(
+        locks, [&](const std::string& lock) { return blocked_ids_.contains(lock); });
+    if (held_lock == locks.end()) {
+      return &entry;
+    }
+    blocked_ids_[*held_lock].push_back(entry.record.id());
+  }
+  return nullptr;
+}
+
+void JobQueue::start_attempt(JobEntry& entry, uint64_t attempt_id, const std::string& worker) {
+  entry.record.set_attempt_id(attempt_id);
+  entry.record.set_worker(worker);
+  acquire_locks(entry);
+  save_job(entry);
+}
+
+void JobQueue::acquire_locks(JobEntry& entry) {
+  attempts_[entry.record.attempt_id()] = &entry;
+  for (const std::string& lock : list_locks(entry.record.job())) {
+    blocked_ids_.try_emplace(lock);
+  }
+}
+
+void JobQueue::end_attempt(JobEntry& entry) {
+  if (attempts_.erase(entry.record.attempt_id()) == 0) {
+    return;
+  }
+  for (const std::string& lock : list_locks(entry.record.job())) {
+    for (const uint64_t id : blocked_ids_[lock]) {
+      mark_ready(id);
+    }
+    blocked_ids_.erase(lock);
+  }
+  entry.record.clear_attempt_id();
+  entry.record.clear_worker();
+  entry.done_fraction = 0;
+}
+
+void JobQueue::retry_job(JobEntry& entry, const std::string& error, Duration delay) {
+  end_attempt(entry);
+  entry.record.set_failure_count(entry.record.failure_count() + 1);
+  entry.record.set_last_error(error);
+  save_job(entry);
+  delayed_ids_.emplace(context_.get_time() + delay, entry.record.id());
+}
+
+void JobQueue::finish_job(JobEntry& entry, const proto::JobResult& result) {
+  end_attempt(entry);
+  const auto owner = jobs_.extract(entry.record.id());
+  const proto::JobRecord& record = owner.mapped().record;
+  for (auto& ready_ids : ready_ids_) {
+    ready_ids.erase({record.deadline_unix_seconds(), record.id()});
+  }
+  for (const proto::JobVolume& volume : record.job().volumes()) {
+    jobs_by_volume_.erase({volume.lineage_volume_id(), record.id()});
+  }
+  if (is_query(record.job())) {
+    owner.mapped().on_result(result);
+    return;
+  }
+  if (const auto batch = batches_.find(record.batch_id()); batch != batches_.end()) {
+    add_result(record.job(), result, batch->second);
+    context_.state.get_writer().reserve_changes(2);
+    context_.state.get_writer().put_record(batch->second);
+  }
+  context_.state.get_writer().erase_record(record);
+}
+
+void JobQueue::fail_job(JobEntry& entry, const Error& error) {
+  proto::JobResult result;
+  set_job_error(result, error);
+  finish_job(entry, result);
+}
+
+JobEntry* JobQueue::find_job(uint64_t job_id) {
+  const auto entry = jobs_.find(job_id);
+  return entry == jobs_.end() ? nullptr : &entry->second;
+}
+
+JobEntry* JobQueue::find_attempt(uint64_t attempt_id) const {
+  const auto entry = attempts_.find(attempt_id);
+  return entry == attempts_.end() ? nullptr : entry->second;
+}
+
+std::vector<JobEntry*> JobQueue::list_volume_jobs(VolumeId volume_id) const {
+  std::vector<JobEntry*> entries;
+  for (auto next = jobs_by_volume_.lower_bound({volume_id, 0});
+       next != jobs_by_volume_.end() && next->first.first == volume_id; ++next) {
+    entries.push_back(next->second);
+  }
+  return entries;
+}
+
+}  // namespace steadydisk

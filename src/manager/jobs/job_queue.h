@@ -1,0 +1,75 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "manager/server/leader_context.h"
+
+namespace steadydisk {
+
+struct JobEntry {
+  proto::JobRecord record;
+  Callback<const proto::JobResult&> on_result;  // Of a query.
+  // These describe the running attempt.
+  ConnectionId connection_id = 0;
+  Instant expiry_time;
+  double done_fraction = 0;
+};
+
+// The unfinished jobs and the recent batches. It knows no kind of job, except that queries are not
+// saved. Jobs that share a lineage or a written volume run one at a time, by ascending deadline.
+class JobQueue {
+ public:
+  explicit JobQueue(const LeaderContext& context) : context_(context) {}
+
+  void load_records(const CatalogContents& contents, Instant attempt_expiry_time);
+
+  // Also erases the oldest finished batches.
+  uint64_t add_batch(const std::string& kind, const std::string& repository);
+  // Call after the batch's last job has been added.
+  void seal_batch(uint64_t batch_id, uint64_t request_id);
+  const proto::JobBatch* find_batch(uint64_t batch_id) const;
+  const proto::JobBatch* find_sealed_batch(uint64_t request_id) const;
+
+  // `batch_id` is zero, or that of an existing batch.
+  JobEntry& add_job(proto::Job job, uint64_t batch_id, int64_t deadline_unix_seconds);
+  // Removes the job that may run next from the waiting ones. The caller starts or finishes it.
+  JobEntry* take_ready_job(bool selects_query);
+  void start_attempt(JobEntry& entry, uint64_t attempt_id, const std::string& worker);
+  void retry_job(JobEntry& entry, const std::string& error, Duration delay);
+  // Destroys `entry`.
+  void finish_job(JobEntry& entry, const proto::JobResult& result);
+  void fail_job(JobEntry& entry, const Error& error);
+
+  const std::map<uint64_t, JobEntry>& get_jobs() const { return jobs_; }
+  JobEntry* find_job(uint64_t job_id);
+  // By attempt id.
+  const std::map<uint64_t, JobEntry*>& get_attempts() const { return attempts_; }
+  JobEntry* find_attempt(uint64_t attempt_id) const;
+  // The jobs that write a lineage of the volume.
+  std::vector<JobEntry*> list_volume_jobs(VolumeId volume_id) const;
+
+ private:
+  JobEntry& insert_job(proto::JobRecord record);
+  void save_job(const JobEntry& entry);
+  void mark_ready(uint64_t job_id);
+  void acquire_locks(JobEntry& entry);
+  void end_attempt(JobEntry& entry);
+
+  const LeaderContext& context_;
+  std::map<uint64_t, proto::JobBatch> batches_;
+  std::map<uint64_t, uint64_t> batch_ids_by_request_;
+  std::map<uint64_t, JobEntry> jobs_;
+  std::map<std::pair<VolumeId, uint64_t>, JobEntry*> jobs_by_volume_;
+  std::map<uint64_t, JobEntry*> attempts_;
+  // A waiting job's id is in one of these three. The last two may also have ids of finished jobs.
+  std::array<std::set<std::pair<int64_t, uint64_t>>, 2> ready_ids_;  // The second has queries.
+  std::multimap<Instant, uint64_t> delayed_ids_;
+  std::map<std::string, std::vector<uint64_t>> blocked_ids_;  // It has a key for each held lock.
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,253 @@
+#include "manager/jobs/job_rules.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+#include <string>
+
+#include "base/backoff.h"
+#include "control/job_description.h"
+
+namespace steadydisk {
+namespace {
+
+// A job of a batch fails after this many attempts. A schedule's is repeated until it is replaced.
+constexpr uint32_t kMaxAttemptCount = 10;
+constexpr Duration kInitialRetryDelay = 1s;
+constexpr Duration kMaxRetryDelay = 5min;
+// A batch yields to more frequent schedules, and precedes a nightly one.
+constexpr int64_t kBatchDeadlineSeconds = 3600;
+// The repository is untrusted, and a job number must not overflow.
+constexpr uint64_t kMaxJobNumberOffset = uint64_t{1} << 62;
+
+const proto::Schedule* find_job_schedule(const JobContext& context, const proto::Job& job) {
+  const proto::Schedule* schedule = context.find_schedule(job.schedule());
+  return schedule != nullptr && schedule->repository() == job.repository() ? schedule : nullptr;
+}
+
+const proto::SnapshotRecord* find_snapshot(const JobContext& context, VolumeId volume_id,
+                                           const std::string& name, const std::string& identity) {
+  const VolumeState* volume = context.leader.state.find_volume(volume_id);
+  if (volume == nullptr) {
+    return nullptr;
+  }
+  const auto snapshot = volume->snapshots.find(name);
+  return snapshot != volume->snapshots.end() && snapshot->second.identity() == identity
+             ? &snapshot->second
+             : nullptr;
+}
+
+bool is_replaced_by(const proto::JobRecord& older, const proto::Job& job) {
+  return older.attempt_id() == 0 && older.job().schedule() == job.schedule() &&
+         older.job().kind_case() == job.kind_case();
+}
+
+Result<> prepare_volume(const JobContext& context, const proto::Job& job, uint64_t attempt_id,
+                        proto::JobVolume& volume) {
+  const VolumeId id = volume.lineage_volume_id();
+  const proto::LineageRecord* lineage = context.repositories.find_lineage(job.repository(), id);
+  const proto::SnapshotRecord* snapshot =
+      find_snapshot(context, id, volume.snapshot(), volume.identity());
+  if (lineage == nullptr || (job.has_backup() && snapshot == nullptr)) {
+    return make_error(ErrorCode::kNotFound, "snapshot '{}@{}' has been deleted", volume.name(),
+                      volume.snapshot());
+  }
+  const proto::LineageRecord::Backup& newest = lineage->newest_backup();
+  volume.set_lineage(lineage->name());
+  volume.set_job_number(lineage->job_number_offset() + attempt_id);
+  volume.set_base_job_number(newest.job_number());
+  const proto::SnapshotRecord* base =
+      find_snapshot(context, id, newest.snapshot(), newest.identity());
+  const bool has_base = job.has_backup() && !job.backup().is_full() && base != nullptr &&
+                        snapshot != nullptr && base->epoch() <= snapshot->epoch();
+  volume.set_base_snapshot(has_base ? newest.snapshot() : "");
+  volume.set_base_identity(has_base ? newest.identity() : "");
+  return {};
+}
+
+// The schedule's keep count is read for each attempt, so that a rise stops a waiting prune.
+Result<> prepare_prune(const proto::Repository& repository, const proto::Schedule* schedule,
+                       proto::PruneJob& prune) {
+  if (schedule != nullptr) {
+    prune.set_keep_count(schedule->backup_keep_count());
+  }
+  if (repository.is_pruning_paused()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "pruning is paused since a catalog restore; check each schedule's "
+                      "--keep-backups, then run `steadydisk repository resume-pruning {}`",
+                      repository.name());
+  }
+  return {};
+}
+
+void forget_damaged_backups(JobContext& context, const proto::Job& job,
+                            const proto::JobResult& result) {
+  const std::set<std::string> ids(result.damaged_backup_ids().begin(),
+                                  result.damaged_backup_ids().end());
+  const auto forget_if_damaged = [&](const proto::LineageRecord& lineage) {
+    if (ids.contains(fmt::format("{}/{}", lineage.name(), lineage.newest_backup().job_number()))) {
+      proto::LineageRecord changed = lineage;
+      changed.clear_newest_backup();
+      context.repositories.save_lineage(changed);
+    }
+  };
+  const auto& lineages = context.repositories.get_entries().at(job.repository()).lineages;
+  if (job.has_backup() || job.has_prune()) {
+    for (const proto::JobVolume& volume : job.volumes()) {
+      forget_if_damaged(lineages.at(volume.lineage_volume_id()));
+    }
+    return;
+  }
+  for (const auto& [volume_id, lineage] : lineages) {
+    forget_if_damaged(lineage);
+  }
+}
+
+void update_lineage(JobContext& context, const proto::Job& job, const proto::JobVolume& volume,
+                    const proto::JobResult& result) {
+  const VolumeId id = volume.lineage_volume_id();
+  const proto::LineageRecord* current = context.repositories.find_lineage(job.repository(), id);
+  if (current == nullptr || current->name() != volume.lineage()) {
+    return;
+  }
+  proto::LineageRecord lineage = *current;
+  if (const auto highest = result.highest_job_numbers().find(volume.lineage());
+      highest != result.highest_job_numbers().end() && highest->second >= volume.job_number()) {
+    lineage.set_job_number_offset(std::min(highest->second, kMaxJobNumberOffset));
+    context.repositories.save_lineage(lineage);
+  }
+  const auto number = result.backup_job_numbers().find(volume.lineage());
+  const proto::SnapshotRecord* snapshot =
+      find_snapshot(context, id, volume.snapshot(), volume.identity());
+  if (result.error_code() == 0 && number != result.backup_job_numbers().end() &&
+      snapshot != nullptr && snapshot->epoch() >= lineage.newest_backup().snapshot_epoch()) {
+    proto::LineageRecord::Backup& newest = *lineage.mutable_newest_backup();
+    newest.set_job_number(number->second);
+    newest.set_snapshot(snapshot->name());
+    newest.set_identity(snapshot->identity());
+    newest.set_snapshot_epoch(snapshot->epoch());
+    newest.set_snapshot_unix_seconds(snapshot->created_unix_seconds());
+    context.repositories.save_lineage(lineage);
+  }
+}
+
+proto::Job make_retention_job(const proto::Job& backup) {
+  proto::Job prune;
+  prune.set_repository(backup.repository());
+  prune.set_schedule(backup.schedule());
+  prune.mutable_prune();
+  for (const proto::JobVolume& source : backup.volumes()) {
+    proto::JobVolume& volume = *prune.add_volumes();
+    volume.set_name(source.name());
+    volume.set_lineage_volume_id(source.lineage_volume_id());
+  }
+  return prune;
+}
+
+bool should_retry(const proto::JobRecord& record, ErrorCode code) {
+  const bool is_transient = code == ErrorCode::kUnavailable || code == ErrorCode::kFenced;
+  return !record.job().schedule().empty() ||
+         (is_transient && !is_query(record.job()) && record.failure_count() + 1 < kMaxAttemptCount);
+}
+
+}  // namespace
+
+void submit_job(JobContext& context, proto::Job job, uint64_t batch_id) {
+  for (const proto::JobVolume& named : job.volumes()) {
+    const VolumeState* volume = context.leader.state.find_volume(named.lineage_volume_id());
+    if (volume != nullptr && job.has_backup()) {
+      context.repositories.add_lineage(job.repository(), volume->record);
+    }
+    if (job.schedule().empty()) {
+      continue;
+    }
+    for (JobEntry* older : context.queue.list_volume_jobs(named.lineage_volume_id())) {
+      if (is_replaced_by(older->record, job)) {
+        context.queue.finish_job(*older, {});
+      }
+    }
+  }
+  const proto::Schedule* schedule = find_job_schedule(context, job);
+  const int64_t remaining_seconds = schedule != nullptr
+                                        ? static_cast<int64_t>(schedule->interval_seconds())
+                                        : (job.has_restore() ? 0 : kBatchDeadlineSeconds);
+  context.queue.add_job(std::move(job), batch_id,
+                        context.leader.get_unix_seconds() + remaining_seconds);
+}
+
+Result<> prepare_attempt(JobContext& context, proto::Job& job, uint64_t attempt_id) {
+  const proto::Schedule* schedule = find_job_schedule(context, job);
+  if (!job.schedule().empty() && schedule == nullptr) {
+    return make_error(ErrorCode::kNotFound, "schedule '{}' no longer uses repository '{}'",
+                      job.schedule(), job.repository());
+  }
+  return context.repositories.find_repository(job.repository())
+      .and_then([&](const RepositoryTable::Entry* repository) {
+        Result<> result = job.has_prune()
+                              ? prepare_prune(repository->record, schedule, *job.mutable_prune())
+                              : Result<>();
+        for (proto::JobVolume& volume : *job.mutable_volumes()) {
+          if (result && volume.lineage_volume_id() != 0) {
+            result = prepare_volume(context, job, attempt_id, volume);
+          }
+        }
+        return result;
+      });
+}
+
+void finish_attempt(JobContext& context, JobEntry& entry, const proto::JobResult& result) {
+  const proto::Job& job = entry.record.job();
+  if (!is_query(job) && !result.damaged_backup_ids().empty()) {
+    forget_damaged_backups(context, job, result);
+  }
+  for (const proto::JobVolume& volume : job.volumes()) {
+    update_lineage(context, job, volume, result);
+  }
+  const Result<> status = get_job_status(result);
+  if (status && job.has_backup() && !job.schedule().empty()) {
+    submit_job(context, make_retention_job(job), /*batch_id=*/0);
+  }
+  if (!status) {
+    spdlog::warn("the {} of {} failed on worker '{}': {}", get_job_kind(job),
+                 format_job_subject(job), entry.record.worker(), status.error().message);
+  }
+  if (status || !should_retry(entry.record, status.error().code)) {
+    context.queue.finish_job(entry, result);
+    return;
+  }
+  // The first retry is immediate, so that it still precedes the backup of a newer snapshot.
+  const uint32_t failure_count = entry.record.failure_count();
+  context.queue.retry_job(
+      entry, status.error().message,
+      failure_count == 0 ? 0s
+                         : compute_backoff(kInitialRetryDelay, failure_count - 1, kMaxRetryDelay));
+}
+
+bool is_backup_started(const JobContext& context, const std::string& repository,
+                       const proto::SnapshotRecord& snapshot) {
+  const proto::LineageRecord* lineage =
+      context.repositories.find_lineage(repository, snapshot.volume_id());
+  return (lineage != nullptr && lineage->newest_backup().identity() == snapshot.identity()) ||
+         std::ranges::any_of(context.queue.list_volume_jobs(snapshot.volume_id()),
+                             [&](const JobEntry* entry) {
+                               const proto::Job& job = entry->record.job();
+                               return job.repository() == repository &&
+                                      std::ranges::count(job.volumes(), snapshot.identity(),
+                                                         &proto::JobVolume::identity) > 0;
+                             });
+}
+
+bool is_snapshot_in_use(const JobContext& context, const proto::SnapshotRecord& snapshot) {
+  const auto uses_snapshot = [&](const proto::JobVolume& volume) {
+    return volume.lineage_volume_id() == snapshot.volume_id() && !snapshot.identity().empty() &&
+           (volume.identity() == snapshot.identity() ||
+            volume.base_identity() == snapshot.identity());
+  };
+  return std::ranges::any_of(
+      context.queue.list_volume_jobs(snapshot.volume_id()), [&](const JobEntry* entry) {
+        return std::ranges::any_of(entry->record.job().volumes(), uses_snapshot);
+      });
+}
+
+}  // namespace steadydisk

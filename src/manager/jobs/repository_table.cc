@@ -1,0 +1,128 @@
+#include "manager/jobs/repository_table.h"
+
+#include <algorithm>
+
+#include "control/job_description.h"
+#include "manager/state/names.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kMaxRepositoryCount = 16;
+constexpr size_t kMaxRepositoryBytes = 4096;
+// A lock cannot be shortened, so a mistyped one must not last for ever.
+constexpr uint64_t kMaxLockSeconds = uint64_t{11} * 366 * 24 * 3600;
+
+}  // namespace
+
+void RepositoryTable::load_records(const CatalogContents& contents) {
+  for (const proto::Repository& repository : contents.repositories) {
+    entries_[repository.name()].record = repository;
+  }
+  for (const proto::LineageRecord& lineage : contents.lineages) {
+    if (const auto entry = entries_.find(lineage.repository()); entry != entries_.end()) {
+      entry->second.lineages[lineage.volume_id()] = lineage;
+    }
+  }
+}
+
+Result<const RepositoryTable::Entry*> RepositoryTable::find_repository(
+    const std::string& name) const {
+  const auto entry = entries_.find(name);
+  if (entry == entries_.end()) {
+    return make_error(ErrorCode::kNotFound, "repository '{}' does not exist", name);
+  }
+  return &entry->second;
+}
+
+Result<> RepositoryTable::check_addition(const proto::Repository& repository) const {
+  if (repository.ByteSizeLong() > kMaxRepositoryBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "the repository's settings exceed {} bytes",
+                      kMaxRepositoryBytes);
+  }
+  if (repository.lock_seconds() > kMaxLockSeconds) {
+    return make_error(ErrorCode::kInvalidArgument, "lock_seconds={} exceeds {}",
+                      repository.lock_seconds(), kMaxLockSeconds);
+  }
+  for (const auto& [name, entry] : entries_) {
+    const bool has_same_url = entry.record.url() == repository.url();
+    if (name == repository.name()
+            ? !has_same_url
+            : has_same_url && entry.record.endpoint() == repository.endpoint()) {
+      return make_error(ErrorCode::kAlreadyExists, "repository '{}' already exists, with url={}",
+                        name, entry.record.url());
+    }
+  }
+  if (entries_.size() >= kMaxRepositoryCount && !entries_.contains(repository.name())) {
+    return make_error(ErrorCode::kFailedPrecondition, "the cluster already has {} repositories",
+                      entries_.size());
+  }
+  return validate_name("repository", repository.name());
+}
+
+Result<> RepositoryTable::add_repository(proto::Repository repository) {
+  return check_addition(repository).map([&] {
+    proto::Repository& record = entries_[repository.name()].record;
+    repository.set_id(context_.state.allocate_id());
+    repository.set_is_pruning_paused(record.is_pruning_paused());
+    record = std::move(repository);
+    context_.state.get_writer().put_record(record);
+  });
+}
+
+void RepositoryTable::remove_repository(const std::string& name) {
+  const auto entry = entries_.extract(name);
+  for (const auto& [volume_id, lineage] : entry.mapped().lineages) {
+    context_.state.get_writer().erase_record(lineage);
+  }
+  context_.state.get_writer().erase_record(entry.mapped().record);
+}
+
+void RepositoryTable::resume_pruning(const std::string& name) {
+  proto::Repository& record = entries_.at(name).record;
+  record.clear_is_pruning_paused();
+  context_.state.get_writer().put_record(record);
+}
+
+void RepositoryTable::add_lineage(const std::string& repository,
+                                  const proto::VolumeRecord& volume) {
+  // Readers find a lineage by its volume's name, which a catalog restore can change.
+  if (const proto::LineageRecord* existing = find_lineage(repository, volume.id());
+      existing != nullptr && existing->volume() == volume.name()) {
+    return;
+  }
+  proto::LineageRecord lineage;
+  lineage.set_repository(repository);
+  lineage.set_volume_id(volume.id());
+  lineage.set_volume(volume.name());
+  // The name is derived, so a lineage whose record was lost gets its owner back.
+  lineage.set_name(fmt::format("{}{:x}-{:x}", make_lineage_prefix(volume.name()),
+                               context_.state.get_cluster_id(), volume.id()));
+  lineage.set_created_unix_seconds(context_.get_unix_seconds());
+  save_lineage(lineage);
+}
+
+void RepositoryTable::save_lineage(const proto::LineageRecord& lineage) {
+  entries_.at(lineage.repository()).lineages[lineage.volume_id()] = lineage;
+  context_.state.get_writer().put_record(lineage);
+}
+
+const proto::LineageRecord* RepositoryTable::find_lineage(const std::string& repository,
+                                                          VolumeId volume_id) const {
+  const auto entry = entries_.find(repository);
+  if (entry == entries_.end()) {
+    return nullptr;
+  }
+  const auto lineage = entry->second.lineages.find(volume_id);
+  return lineage == entry->second.lineages.end() ? nullptr : &lineage->second;
+}
+
+bool RepositoryTable::is_base_snapshot(const proto::SnapshotRecord& snapshot) const {
+  return std::ranges::any_of(entries_, [&](const auto& entry) {
+    const proto::LineageRecord* lineage = find_lineage(entry.first, snapshot.volume_id());
+    return lineage != nullptr && lineage->has_newest_backup() &&
+           lineage->newest_backup().identity() == snapshot.identity();
+  });
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "manager/server/leader_context.h"
+
+namespace steadydisk {
+
+// The catalog's repositories and their lineages.
+class RepositoryTable {
+ public:
+  struct Entry {
+    proto::Repository record;
+    std::map<VolumeId, proto::LineageRecord> lineages;
+  };
+
+  explicit RepositoryTable(const LeaderContext& context) : context_(context) {}
+
+  void load_records(const CatalogContents& contents);
+
+  const std::map<std::string, Entry>& get_entries() const { return entries_; }
+  Result<const Entry*> find_repository(const std::string& name) const;
+  // Accepts a name that exists with the same URL, and then replaces the other settings.
+  Result<> check_addition(const proto::Repository& repository) const;
+  Result<> add_repository(proto::Repository repository);
+  // The repository must exist in these four.
+  void remove_repository(const std::string& name);
+  void resume_pruning(const std::string& name);
+  // Does nothing if the lineage exists.
+  void add_lineage(const std::string& repository, const proto::VolumeRecord& volume);
+  void save_lineage(const proto::LineageRecord& lineage);
+
+  const proto::LineageRecord* find_lineage(const std::string& repository, VolumeId volume_id) const;
+  // True if the next backup to some repository would send the changes since `snapshot`.
+  bool is_base_snapshot(const proto::SnapshotRecord& snapshot) const;
+
+ private:
+  const LeaderContext& context_;
+  std::map<std::string, Entry> entries_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,198 @@
+#include "manager/tasks/job_planning.h"
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "control/job_description.h"
+#include "manager/state/names.h"
+#include "manager/tasks/listing.h"
+#include "manager/tasks/snapshot_cuts.h"
+
+namespace steadydisk {
+namespace {
+
+using Jobs = std::vector<proto::Job>;
+// By epoch and volume, so that each of a volume's backups can be the base of the next.
+using Snapshots = std::map<std::pair<SnapshotEpoch, VolumeId>, const proto::SnapshotRecord*>;
+
+Result<> select_snapshots(ClusterState& state, const proto::BackupSelection& selection,
+                          const std::string& group, Snapshots& snapshots) {
+  const auto add_snapshot = [&](const proto::SnapshotRecord* snapshot) {
+    snapshots[{snapshot->epoch(), snapshot->volume_id()}] = snapshot;
+  };
+  if (!selection.volume().empty()) {
+    return find_ready_snapshot(state, selection.volume(), selection.snapshot()).map(add_snapshot);
+  }
+  Result<> result = make_error(ErrorCode::kNotFound, "no selected volume has a snapshot '{}'",
+                               selection.snapshot());
+  for (const auto& [name, volume] : state.get_volumes()) {
+    const auto snapshot = volume->snapshots.find(selection.snapshot());
+    if (snapshot != volume->snapshots.end() && snapshot->second.is_ready() &&
+        (group.empty() || volume->record.consistency_group() == group)) {
+      add_snapshot(&snapshot->second);
+      result = {};
+    }
+  }
+  return result;
+}
+
+Result<Jobs> plan_backups(ClusterState& state, const proto::StartJobs::Backups& request) {
+  Snapshots snapshots;
+  for (const proto::BackupSelection& selection : request.snapshots()) {
+    if (Result<> selected =
+            select_snapshots(state, selection, request.consistency_group(), snapshots);
+        !selected) {
+      return tl::unexpected(selected.error());
+    }
+  }
+  Jobs jobs;
+  std::map<std::pair<uint64_t, std::string>, size_t> indexes_by_cut;
+  for (const auto& [key, snapshot] : snapshots) {
+    const proto::VolumeRecord& record = state.get_volume(snapshot->volume_id()).record;
+    const std::string cut = get_cut_identity(*snapshot);
+    const size_t index =
+        cut.empty() ? jobs.size()
+                    : indexes_by_cut.try_emplace({record.consistency_group_id(), cut}, jobs.size())
+                          .first->second;
+    proto::Job& job = index < jobs.size() ? jobs[index] : jobs.emplace_back();
+    job.mutable_backup()->set_is_full(request.is_full());
+    job.mutable_backup()->set_consistency_group(record.consistency_group());
+    proto::JobVolume& volume = *job.add_volumes();
+    volume.set_name(record.name());
+    volume.set_lineage_volume_id(record.id());
+    volume.set_snapshot(snapshot->name());
+    volume.set_identity(snapshot->identity());
+  }
+  return jobs;
+}
+
+Result<Jobs> plan_restores(ClusterState& state, const proto::StartJobs::Restores& request) {
+  Jobs jobs;
+  std::vector<std::string> targets;
+  for (const proto::StartJobs::Restore& restore : request.restores()) {
+    if (Result<> valid = validate_owned_name("volume", restore.target()); !valid) {
+      return tl::unexpected(valid.error());
+    }
+    const proto::BackupSelection& source = restore.job().source();
+    if (source.volume().empty() || source.snapshot().empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "a restore needs a volume and a snapshot");
+    }
+    // An unfinished import may be that of an earlier restore, which this one then resumes.
+    if (const VolumeState* volume = state.find_volume(restore.target());
+        volume != nullptr && !volume->record.has_import_state()) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "volume '{}' already exists; a restore creates its target",
+                        restore.target());
+    }
+    targets.push_back(restore.target());
+    proto::Job& job = jobs.emplace_back();
+    *job.mutable_restore() = restore.job();
+    job.add_volumes()->set_name(restore.target());
+  }
+  return validate_name_list(std::move(targets)).map([&] { return std::move(jobs); });
+}
+
+Jobs plan_verifications(const proto::StartJobs::Verifications& request) {
+  Jobs jobs;
+  for (const proto::BackupSelection& selection : request.selections()) {
+    for (uint32_t shard = 0; shard < (is_sharded(selection) ? kShardCount : 1); ++shard) {
+      proto::VerifyJob& job = *jobs.emplace_back().mutable_verify();
+      *job.mutable_selection() = selection;
+      job.set_shard(shard);
+    }
+  }
+  return jobs;
+}
+
+Result<Jobs> plan_prunes(const RepositoryTable::Entry& repository,
+                         const proto::StartJobs::Prunes& request) {
+  // By the volume's name, by "LINEAGE/", with which a backup's id starts, and by "" for all.
+  std::multimap<std::string, const proto::LineageRecord*> lineages;
+  for (const auto& [volume_id, lineage] : repository.lineages) {
+    for (const std::string& key : {lineage.volume(), lineage.name() + "/", std::string()}) {
+      lineages.emplace(key, &lineage);
+    }
+  }
+  Jobs jobs;
+  std::map<VolumeId, size_t> indexes;
+  bool selects_all = false;
+  for (const proto::BackupSelection& selection : request.selections()) {
+    const std::string& id = selection.id();
+    const auto [first, end] =
+        lineages.equal_range(id.empty() ? selection.volume() : id.substr(0, id.find('/')) + "/");
+    selects_all = selects_all || is_sharded(selection);
+    if (first == end && !is_sharded(selection)) {
+      return make_error(ErrorCode::kNotFound,
+                        "this cluster has not backed up '{}' to repository '{}', and prunes only "
+                        "its own backups",
+                        format_selection(selection), repository.record.name());
+    }
+    for (auto next = first; next != end; ++next) {
+      const proto::LineageRecord& lineage = *next->second;
+      const auto [index, is_new] = indexes.try_emplace(lineage.volume_id(), jobs.size());
+      if (is_new) {
+        proto::JobVolume& volume = *jobs.emplace_back().add_volumes();
+        volume.set_name(lineage.volume());
+        volume.set_lineage_volume_id(lineage.volume_id());
+      }
+      proto::PruneJob& prune = *jobs[index->second].mutable_prune();
+      if (!selection.snapshot().empty() || !id.empty()) {
+        *prune.add_removals() = selection;
+      } else if (request.has_keep_count()) {
+        prune.set_keep_count(request.keep_count());
+      }
+    }
+  }
+  if (selects_all) {
+    jobs.emplace_back().mutable_prune();
+  }
+  return jobs;
+}
+
+Result<Jobs> plan_kind(ClusterState& state, const RepositoryTable::Entry& repository,
+                       const proto::StartJobs& request) {
+  // Each selection without a volume costs a pass over all volumes or shards.
+  for (const auto* selections : {&request.backups().snapshots(), &request.prunes().selections(),
+                                 &request.verifications().selections()}) {
+    if (selections->size() > 1 && std::ranges::any_of(*selections, is_sharded)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "select either all volumes, or only named ones");
+    }
+  }
+  switch (request.kind_case()) {
+    case proto::StartJobs::kBackups:
+      return plan_backups(state, request.backups());
+    case proto::StartJobs::kRestores:
+      return plan_restores(state, request.restores());
+    case proto::StartJobs::kVerifications:
+      return plan_verifications(request.verifications());
+    case proto::StartJobs::kPrunes:
+      return plan_prunes(repository, request.prunes());
+    case proto::StartJobs::KIND_NOT_SET:
+      break;
+  }
+  return Jobs();
+}
+
+}  // namespace
+
+Result<Jobs> plan_jobs(const JobContext& context, const proto::StartJobs& request) {
+  return context.repositories.find_repository(request.repository())
+      .and_then([&](const RepositoryTable::Entry* repository) {
+        return plan_kind(context.leader.state, *repository, request);
+      })
+      .and_then([&](Jobs jobs) -> Result<Jobs> {
+        if (jobs.empty()) {
+          return make_error(ErrorCode::kInvalidArgument, "the request selects nothing");
+        }
+        for (proto::Job& job : jobs) {
+          job.set_repository(request.repository());
+          job.set_schedule(request.schedule());
+        }
+        return jobs;
+      });
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,1 @@
+add_component(worker DEPENDS steadydisk_backup steadydisk_config steadydisk_repository)

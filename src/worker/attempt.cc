@@ -1,0 +1,59 @@
+#include "worker/attempt.h"
+
+#include "repository/lineage.h"
+#include "worker/repository_access.h"
+
+namespace steadydisk::worker {
+namespace {
+
+// Longer than the clock skew that an S3 server tolerates.
+constexpr uint64_t kMarkerLockSeconds = 1800;
+
+Result<> run_kind(Attempt& attempt) {
+  switch (attempt.get_job().kind_case()) {
+    case proto::Job::kBackup:
+      return run_backup(attempt);
+    case proto::Job::kRestore:
+      return run_restore(attempt);
+    case proto::Job::kVerify:
+      return run_verification(attempt);
+    case proto::Job::kPrune:
+      return run_prune(attempt);
+    case proto::Job::kList:
+      return run_listing(attempt);
+    case proto::Job::kInitialize:
+      return initialize_repository(attempt.store,
+                                   attempt.assignment.repository().lock_seconds() == 0
+                                       ? 0
+                                       : attempt.start_unix_seconds + kMarkerLockSeconds);
+    case proto::Job::KIND_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kUnsupportedVersion, "this worker does not know the kind of job");
+}
+
+// A catalog that a restore has lost may have issued higher numbers than the present one.
+void report_highest_job_numbers(Attempt& attempt) {
+  for (const proto::JobVolume& volume : attempt.get_job().volumes()) {
+    if (const auto lineage = repository::Lineage::load_lineage(attempt.store, volume.lineage());
+        lineage && !lineage->get_objects().empty()) {
+      (*attempt.result.mutable_highest_job_numbers())[volume.lineage()] =
+          lineage->get_objects().rbegin()->second.name.job.number;
+    }
+  }
+}
+
+}  // namespace
+
+Result<> run_job(Attempt& attempt) {
+  Result<> result =
+      (attempt.get_job().has_initialize() ? Result<>() : check_marker(attempt.store)).and_then([&] {
+        return run_kind(attempt);
+      });
+  if (!result && result.error().code == ErrorCode::kFenced) {
+    report_highest_job_numbers(attempt);
+  }
+  return result;
+}
+
+}  // namespace steadydisk::worker

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+
+#include "base/result.h"
+#include "control/jobs.pb.h"
+#include "repository/objects/object_store.h"
+
+namespace steadydisk::backup {
+struct Environment;
+}
+
+namespace steadydisk::worker {
+
+// Shared by an attempt's thread and the worker's event loop.
+struct AttemptProgress {
+  std::atomic<double> done_fraction = 0;
+  std::atomic<bool> is_cancelled = false;
+};
+
+using ClusterAction = absl::FunctionRef<Result<>(const backup::Environment&)>;
+
+// One attempt of a job. It has a thread of its own, so everything may block.
+struct Attempt {
+  const proto::JobAssignment& assignment;
+  repository::ObjectStore& store;
+  AttemptProgress& progress;
+  // Runs its argument with connections to the cluster.
+  std::function<Result<>(ClusterAction)> access_cluster;
+  uint64_t start_unix_seconds = 0;
+  proto::JobResult result;  // It is reported after a failure too.
+
+  const proto::Job& get_job() const { return assignment.job(); }
+  void add_backup(uint64_t data_bytes) {
+    proto::JobTotals& totals = *result.mutable_totals();
+    totals.set_backup_count(totals.backup_count() + 1);
+    totals.set_data_bytes(totals.data_bytes() + data_bytes);
+  }
+  // Part `index` of `count` has reached `offset` of `size`. Fails if the attempt is cancelled.
+  Result<> report_progress(size_t index, size_t count, uint64_t offset, uint64_t size) const {
+    progress.done_fraction =
+        (static_cast<double>(index) + static_cast<double>(offset) / static_cast<double>(size)) /
+        static_cast<double>(count);
+    if (progress.is_cancelled) {
+      return make_error(ErrorCode::kFenced, "the manager has ended the attempt");
+    }
+    return {};
+  }
+};
+
+// One function for each kind of job.
+Result<> run_backup(Attempt& attempt);
+Result<> run_restore(Attempt& attempt);
+Result<> run_verification(Attempt& attempt);
+Result<> run_prune(Attempt& attempt);
+Result<> run_listing(Attempt& attempt);
+
+// Selects among them.
+Result<> run_job(Attempt& attempt);
+
+}  // namespace steadydisk::worker

@@ -1,0 +1,116 @@
+#include "backup/snapshot_reader.h"
+#include "repository/backup_reader.h"
+#include "repository/backup_writer.h"
+#include "repository/group_commit.h"
+#include "worker/attempt.h"
+#include "worker/stream_conversion.h"
+
+namespace steadydisk::worker {
+namespace {
+
+using repository::JobId;
+
+bool is_backed_up(const proto::JobVolume& volume) {
+  return volume.base_identity() == volume.identity();
+}
+
+// Has the manager forget a damaged base, and repeat the job.
+Error handle_repository_error(Attempt& attempt, const proto::JobVolume& volume, Error error) {
+  if (volume.base_snapshot().empty() ||
+      (error.code != ErrorCode::kCorruption && error.code != ErrorCode::kNotFound)) {
+    return error;
+  }
+  attempt.result.add_damaged_backup_ids(
+      repository::format_job_id({volume.lineage(), volume.base_job_number()}));
+  return {ErrorCode::kUnavailable,
+          fmt::format("the base is unusable, so the next attempt is full: {}", error.message)};
+}
+
+Result<> write_snapshot(Attempt& attempt, int volume_index, const std::string& commit_id,
+                        backup::SnapshotReader& reader) {
+  const proto::Job& job = attempt.get_job();
+  const proto::JobVolume& volume = job.volumes(volume_index);
+  const backup::StreamHeader& header = reader.get_header();
+  if (header.identity != volume.identity() || header.base_identity != volume.base_identity()) {
+    return make_error(ErrorCode::kUnavailable, "snapshot '{}@{}' or its base has been replaced",
+                      volume.name(), volume.snapshot());
+  }
+  const uint64_t lock_seconds = attempt.assignment.repository().lock_seconds();
+  repository::BackupRequest request{
+      .header = {{volume.lineage(), volume.job_number()},
+                 describe_snapshot(header),
+                 header.base_identity,
+                 commit_id,
+                 lock_seconds == 0 ? 0 : attempt.start_unix_seconds + lock_seconds},
+      .base_job_number = header.is_full() ? 0 : volume.base_job_number()};
+  request.lock_margin_seconds = std::min<uint64_t>(request.lock_margin_seconds, lock_seconds);
+  request.header.snapshot.consistency_group = job.backup().consistency_group();
+  request.header.snapshot.schedule = job.schedule();
+
+  uint64_t data_bytes = 0;
+  bool has_source_failed = false;
+  const auto produce_runs = [&](repository::RunConsumer consumer) {
+    Result<> written;
+    Result<> read = reader.read_records(0, [&](const backup::StreamRecord& record) {
+      data_bytes += record.data.size();
+      return written = attempt
+                           .report_progress(volume_index, job.volumes_size(), record.bytes.end,
+                                            header.size_bytes)
+                           .and_then([&] { return convert_record(record, consumer); });
+    });
+    has_source_failed = !read && written;
+    return read;
+  };
+  return repository::write_backup(attempt.store, request, produce_runs)
+      .map([&](const repository::Manifest&) { attempt.add_backup(data_bytes); })
+      .map_error([&](const Error& error) {
+        return has_source_failed ? error : handle_repository_error(attempt, volume, error);
+      });
+}
+
+Result<> back_up_volume(Attempt& attempt, const backup::Environment& environment, int volume_index,
+                        repository::GroupCommit& commit) {
+  const proto::JobVolume& volume = attempt.get_job().volumes(volume_index);
+  const JobId id{volume.lineage(),
+                 is_backed_up(volume) ? volume.base_job_number() : volume.job_number()};
+  (*attempt.result.mutable_backup_job_numbers())[id.lineage] = id.number;
+  if (is_backed_up(volume)) {
+    return repository::BackupReader::open_backup(attempt.store, id)
+        .map([&](const repository::BackupReader&) { attempt.add_backup(0); })
+        .map_error([&](Error error) {
+          // The backup has been committed, so its commit is lost.
+          error.code =
+              error.code == ErrorCode::kFailedPrecondition ? ErrorCode::kCorruption : error.code;
+          return handle_repository_error(attempt, volume, error);
+        });
+  }
+  commit.members.push_back(id);
+  return backup::SnapshotReader::open_snapshot(environment, volume.name(), volume.snapshot(),
+                                               volume.base_snapshot())
+      .and_then([&](const std::unique_ptr<backup::SnapshotReader>& reader) {
+        return write_snapshot(attempt, volume_index, commit.id, *reader);
+      });
+}
+
+}  // namespace
+
+Result<> run_backup(Attempt& attempt) {
+  return attempt.access_cluster([&](const backup::Environment& environment) {
+    const int volume_count = attempt.get_job().volumes_size();
+    repository::GroupCommit commit;
+    if (volume_count > 1) {
+      commit.id =
+          fmt::format("{:016x}{:016x}", environment.runtime.get_random("worker").draw_bits(),
+                      attempt.assignment.attempt_id());
+    }
+    Result<> result;
+    for (int index = 0; result && index < volume_count; ++index) {
+      result = back_up_volume(attempt, environment, index, commit);
+    }
+    return result && volume_count > 1 && !commit.members.empty()
+               ? repository::commit_group(attempt.store, commit)
+               : result;
+  });
+}
+
+}  // namespace steadydisk::worker

@@ -1,0 +1,82 @@
+#include "worker/backup_selection.h"
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "control/job_description.h"
+
+namespace steadydisk::worker {
+namespace {
+
+using repository::BackupHeader;
+using repository::BackupListing;
+using repository::UnusableBackup;
+
+bool has_selected_id(const proto::BackupSelection& selection, const repository::JobId& id) {
+  return selection.id().empty() || selection.id() == repository::format_job_id(id);
+}
+
+Result<std::string> make_id_prefix(const proto::BackupSelection& selection, uint32_t shard) {
+  if (selection.id().empty()) {
+    return is_sharded(selection) ? make_shard_prefix(shard)
+                                 : make_lineage_prefix(selection.volume());
+  }
+  const std::string lineage = selection.id().substr(0, selection.id().find('/'));
+  if (!repository::is_valid_identifier(lineage)) {
+    return make_error(ErrorCode::kInvalidArgument, "id='{}' is not that of a backup",
+                      selection.id());
+  }
+  return lineage + "/";
+}
+
+}  // namespace
+
+bool is_selected(const proto::BackupSelection& selection, const BackupHeader& header) {
+  return has_selected_id(selection, header.id) &&
+         (selection.volume().empty() || selection.volume() == header.snapshot.volume) &&
+         (selection.snapshot().empty() || selection.snapshot() == header.snapshot.name);
+}
+
+bool is_uncommitted(const UnusableBackup& backup) {
+  return backup.header && backup.error.code == ErrorCode::kFailedPrecondition;
+}
+
+Result<BackupListing> select_backups(repository::ObjectStore& store,
+                                     const proto::BackupSelection& selection, uint32_t shard) {
+  return make_id_prefix(selection, shard)
+      .and_then([&](const std::string& prefix) { return repository::list_backups(store, prefix); })
+      .map([&](BackupListing listing) {
+        std::erase_if(listing.backups,
+                      [&](const BackupHeader& header) { return !is_selected(selection, header); });
+        std::erase_if(listing.unusable_backups, [&](const UnusableBackup& backup) {
+          return backup.header ? !is_selected(selection, *backup.header)
+                               : !has_selected_id(selection, backup.id);
+        });
+        return listing;
+      });
+}
+
+void remove_duplicates(std::vector<BackupHeader>& backups) {
+  std::map<std::pair<std::string, std::string>, uint64_t> newest_numbers;
+  for (const BackupHeader& header : backups) {
+    uint64_t& number = newest_numbers[{header.id.lineage, header.snapshot.identity}];
+    number = std::max(number, header.id.number);
+  }
+  std::erase_if(backups, [&](const BackupHeader& header) {
+    return newest_numbers[{header.id.lineage, header.snapshot.identity}] != header.id.number;
+  });
+}
+
+Error explain_empty_listing(const BackupListing& listing, const proto::BackupSelection& selection) {
+  if (listing.unusable_backups.empty()) {
+    return {ErrorCode::kNotFound,
+            fmt::format("the repository has no backup of '{}'", format_selection(selection))};
+  }
+  const Error& cause = listing.unusable_backups.back().error;
+  return {cause.code, fmt::format("the repository has no usable backup of '{}': {}",
+                                  format_selection(selection), cause.message)};
+}
+
+}  // namespace steadydisk::worker

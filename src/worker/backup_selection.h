@@ -1,0 +1,27 @@
+#pragma once
+
+#include <vector>
+
+#include "control/jobs.pb.h"
+#include "repository/backup_reader.h"
+
+// Every function that takes a store blocks.
+namespace steadydisk::worker {
+
+bool is_selected(const proto::BackupSelection& selection, const repository::BackupHeader& header);
+// A member of a group's backup that is still running, or was interrupted.
+bool is_uncommitted(const repository::UnusableBackup& backup);
+
+// `shard` counts only if is_sharded(selection). An unreadable manifest matches any snapshot.
+Result<repository::BackupListing> select_backups(repository::ObjectStore& store,
+                                                 const proto::BackupSelection& selection,
+                                                 uint32_t shard = 0);
+
+// A repeated attempt can back a snapshot up twice. This keeps the newest copy in each lineage.
+void remove_duplicates(std::vector<repository::BackupHeader>& backups);
+
+// The error for a `listing` without a usable backup.
+Error explain_empty_listing(const repository::BackupListing& listing,
+                            const proto::BackupSelection& selection);
+
+}  // namespace steadydisk::worker

@@ -1,0 +1,59 @@
+#include <chrono>
+
+#include "control/job_description.h"
+#include "worker/attempt.h"
+#include "worker/backup_selection.h"
+
+namespace steadydisk::worker {
+namespace {
+
+// A page ends with the shard that reaches one of these.
+constexpr int kPageBackupCount = 1000;
+constexpr Duration kPageDuration = 5s;
+
+void fill_info(const repository::BackupHeader& header, proto::BackupInfo& info) {
+  const repository::SnapshotDescription& snapshot = header.snapshot;
+  info.set_id(repository::format_job_id(header.id));
+  info.set_volume(snapshot.volume);
+  info.set_snapshot(snapshot.name);
+  info.set_identity(snapshot.identity);
+  info.set_created_unix_seconds(static_cast<int64_t>(snapshot.created_unix_seconds));
+  info.set_size_bytes(snapshot.size_bytes);
+  info.set_consistency_group(snapshot.consistency_group);
+  info.set_schedule(snapshot.schedule);
+  info.set_is_incremental(!header.base_identity.empty());
+  info.set_is_encrypted(!snapshot.key.check_value.empty());
+  info.set_locked_until_unix_seconds(static_cast<int64_t>(header.retain_until_unix_seconds));
+}
+
+}  // namespace
+
+Result<> run_listing(Attempt& attempt) {
+  const proto::ListBackups& request = attempt.get_job().list();
+  proto::BackupPage& page = *attempt.result.mutable_page();
+  const Instant deadline = std::chrono::steady_clock::now() + kPageDuration;
+  const uint32_t shard_count = is_sharded(request.selection()) ? kShardCount : 1;
+  for (uint32_t shard = request.first_shard(); shard < shard_count; ++shard) {
+    if (page.backups_size() + page.unusable_backups_size() >= kPageBackupCount ||
+        (shard > request.first_shard() && std::chrono::steady_clock::now() > deadline)) {
+      page.set_next_shard(shard);
+      break;
+    }
+    auto listing = select_backups(attempt.store, request.selection(), shard);
+    if (!listing) {
+      return tl::unexpected(listing.error());
+    }
+    remove_duplicates(listing->backups);
+    for (const repository::BackupHeader& header : listing->backups) {
+      fill_info(header, *page.add_backups());
+    }
+    for (const repository::UnusableBackup& backup : listing->unusable_backups) {
+      proto::BackupInfo& info = *page.add_unusable_backups();
+      fill_info(backup.header.value_or(repository::BackupHeader{backup.id}), info);
+      info.set_error(format_job_error(backup.error));
+    }
+  }
+  return {};
+}
+
+}  // namespace steadydisk::worker

@@ -1,0 +1,111 @@
+#include "worker/repository_access.h"
+
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include <string>
+#include <utility>
+
+#include "config/setting_table.h"
+#include "repository/objects/directory_store.h"
+#include "repository/objects/s3_store.h"
+
+namespace steadydisk::worker {
+namespace {
+
+using repository::ObjectStore;
+
+constexpr const char* kMarkerKey = "steadydisk-repository";
+constexpr std::string_view kMarkerContents = "steadydisk backups. Do not change these files.\n";
+constexpr std::string_view kFileScheme = "file://";
+constexpr std::string_view kS3Scheme = "s3://";
+
+Result<> load_credentials(const std::filesystem::path& path, repository::S3Config& config) {
+  std::filesystem::path ca_file;
+  SettingTable table;
+  table.add_setting("access_key_id", config.access_key_id, "", Presence::kRequired);
+  table.add_setting("secret_access_key", config.secret_access_key, "", Presence::kRequired);
+  table.add_setting("ca_file", ca_file, "");
+  const Result<> loaded =
+      table.load_file(path).and_then([&] { return table.check_required_keys(); });
+  config.ca_file = ca_file;
+  if (loaded) {
+    return {};
+  }
+  // A parser's message can quote the secret.
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the worker needs {}, with the TOML strings access_key_id and "
+                    "secret_access_key: {}",
+                    path.string(),
+                    loaded.error().code == ErrorCode::kInvalidArgument ? "its contents are invalid"
+                                                                       : loaded.error().message);
+}
+
+Result<std::unique_ptr<ObjectStore>> open_bucket(const proto::Repository& repository,
+                                                 const std::filesystem::path& directory) {
+  const std::string location(absl::StripSuffix(repository.url(), "/").substr(kS3Scheme.size() - 1));
+  const std::pair<std::string, std::string> bucket_and_root =
+      absl::StrSplit(absl::StripPrefix(location, "/"), absl::MaxSplits('/', 1));
+  repository::S3Config config{.endpoint = repository.endpoint(), .bucket = bucket_and_root.first};
+  if (!repository.region().empty()) {
+    config.region = repository.region();
+  }
+  return load_credentials(directory / (repository.name() + ".toml"), config).and_then([&] {
+    return repository::make_s3_store(config, bucket_and_root.second);
+  });
+}
+
+Result<bool> has_marker(ObjectStore& store) {
+  const Result<std::string> first_byte = store.get_object({kMarkerKey, ""}, {0, 1});
+  if (!first_byte && first_byte.error().code != ErrorCode::kNotFound) {
+    return tl::unexpected(first_byte.error());
+  }
+  return first_byte.has_value();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ObjectStore>> open_store(
+    const proto::Repository& repository, const std::filesystem::path& credentials_directory) {
+  const std::string& url = repository.url();
+  if (url.starts_with(kS3Scheme)) {
+    if (repository.endpoint().empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "url={} needs an endpoint, such as --endpoint https://HOST", url);
+    }
+    return open_bucket(repository, credentials_directory);
+  }
+  if (!url.starts_with(fmt::format("{}/", kFileScheme))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "url={} is neither file:///PATH nor s3://BUCKET/PREFIX", url);
+  }
+  if (!repository.endpoint().empty() || !repository.region().empty() ||
+      repository.lock_seconds() != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "url={} is a directory, which has no endpoint, region or object lock", url);
+  }
+  return repository::make_directory_store(url.substr(kFileScheme.size()));
+}
+
+Result<> initialize_repository(ObjectStore& store, uint64_t lock_end_unix_seconds) {
+  return has_marker(store).and_then([&](bool exists) {
+    // A locked marker proves that the bucket has object lock.
+    return exists && lock_end_unix_seconds == 0
+               ? Result<>()
+               : store.put_object(kMarkerKey, kMarkerContents, lock_end_unix_seconds);
+  });
+}
+
+Result<> check_marker(ObjectStore& store) {
+  return has_marker(store).and_then([](bool exists) -> Result<> {
+    if (exists) {
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the repository lacks the object {}: mount it on this worker's machine, or "
+                      "repeat `repository add` if it has been emptied",
+                      kMarkerKey);
+  });
+}
+
+}  // namespace steadydisk::worker

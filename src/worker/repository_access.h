@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "control/jobs.pb.h"
+#include "repository/objects/object_store.h"
+
+// Every function blocks.
+namespace steadydisk::worker {
+
+// An S3 repository's credentials are in `credentials_directory`/NAME.toml. No error quotes them.
+Result<std::unique_ptr<repository::ObjectStore>> open_store(
+    const proto::Repository& repository, const std::filesystem::path& credentials_directory);
+
+// Writes the marker unless it exists, so read-only credentials suffice for an existing repository.
+Result<> initialize_repository(repository::ObjectStore& store, uint64_t lock_end_unix_seconds);
+// Fails with kFailedPrecondition without the marker, as at an empty mount point.
+Result<> check_marker(repository::ObjectStore& store);
+
+}  // namespace steadydisk::worker

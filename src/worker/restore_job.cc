@@ -1,0 +1,86 @@
+#include "backup/snapshot_reader.h"
+#include "backup/stream_import.h"
+#include "control/job_description.h"
+#include "worker/attempt.h"
+#include "worker/backup_selection.h"
+#include "worker/stream_conversion.h"
+
+namespace steadydisk::worker {
+namespace {
+
+using repository::BackupReader;
+
+Result<BackupReader> open_source(repository::ObjectStore& store,
+                                 const proto::BackupSelection& source) {
+  return select_backups(store, source)
+      .and_then([&](const repository::BackupListing& listing) -> Result<BackupReader> {
+        if (listing.backups.empty()) {
+          return tl::unexpected(explain_empty_listing(listing, source));
+        }
+        const repository::BackupHeader& newest = listing.backups.back();
+        // A damaged backup may be the one that the name was meant to select.
+        std::vector<repository::BackupHeader> candidates = listing.backups;
+        for (const repository::UnusableBackup& backup : listing.unusable_backups) {
+          if (backup.header) {
+            candidates.push_back(*backup.header);
+          }
+        }
+        for (const repository::BackupHeader& other : candidates) {
+          if (other.snapshot.identity != newest.snapshot.identity) {
+            return make_error(ErrorCode::kFailedPrecondition,
+                              "different snapshots have had the name '{}', such as those of the "
+                              "backups {} and {}; select one with --id",
+                              format_selection(source), repository::format_job_id(other.id),
+                              repository::format_job_id(newest.id));
+          }
+        }
+        return BackupReader::open_backup(store, newest.id);
+      });
+}
+
+// An earlier attempt may have finished without a report.
+bool is_restored(const backup::Environment& environment, const std::string& volume,
+                 const backup::StreamHeader& header) {
+  const auto reader =
+      backup::SnapshotReader::open_snapshot(environment, volume, header.snapshot, "");
+  return reader && (*reader)->get_header().identity == header.identity;
+}
+
+Result<> import_backup(Attempt& attempt, const backup::Environment& environment,
+                       const BackupReader& reader) {
+  const repository::SnapshotDescription& snapshot = reader.get_manifest().header.snapshot;
+  const backup::StreamHeader header = make_stream_header(snapshot);
+  const backup::ImportTarget target{attempt.get_job().volumes(0).name(),
+                                    attempt.get_job().restore().consistency_group()};
+  uint64_t data_bytes = 0;
+  const auto produce_records = [&](backup::RecordVisitor visitor) {
+    const auto visit_run = [&](const repository::BlockRun& run) {
+      data_bytes += run.data.size();
+      return attempt.report_progress(0, 1, run.blocks.end, snapshot.get_block_count())
+          .and_then([&] { return visitor(convert_run(run, snapshot.size_bytes)); });
+    };
+    return repository::consume_runs(*reader.read_contents({0, snapshot.get_block_count()}),
+                                    visit_run);
+  };
+  const Result<uint64_t> imported =
+      backup::import_records(environment, header, produce_records, target);
+  if (!imported && (imported.error().code != ErrorCode::kAlreadyExists ||
+                    !is_restored(environment, target.volume, header))) {
+    return tl::unexpected(imported.error());
+  }
+  attempt.add_backup(data_bytes);
+  return {};
+}
+
+}  // namespace
+
+Result<> run_restore(Attempt& attempt) {
+  return open_source(attempt.store, attempt.get_job().restore().source())
+      .and_then([&](const BackupReader& reader) {
+        return attempt.access_cluster([&](const backup::Environment& environment) {
+          return import_backup(attempt, environment, reader);
+        });
+      });
+}
+
+}  // namespace steadydisk::worker

@@ -1,0 +1,64 @@
+#include <spdlog/spdlog.h>
+
+#include <optional>
+
+#include "control/job_description.h"
+#include "worker/attempt.h"
+#include "worker/backup_selection.h"
+
+namespace steadydisk::worker {
+namespace {
+
+Result<> read_backup(Attempt& attempt, const repository::BackupHeader& header, size_t index,
+                     size_t count) {
+  const uint64_t block_count = header.snapshot.get_block_count();
+  const auto report_run = [&](const repository::BlockRun& run) {
+    return attempt.report_progress(index, count, run.blocks.end, block_count);
+  };
+  return repository::verify_backup(attempt.store, header.id, report_run)
+      .map([&](uint64_t data_block_count) { attempt.add_backup(data_block_count * kBlockSize); });
+}
+
+}  // namespace
+
+// It continues after damage, so that the manager learns of each base that it must not use.
+Result<> run_verification(Attempt& attempt) {
+  const proto::VerifyJob& job = attempt.get_job().verify();
+  auto listing = select_backups(attempt.store, job.selection(), job.shard());
+  if (!listing) {
+    return tl::unexpected(listing.error());
+  }
+  remove_duplicates(listing->backups);
+  std::optional<Error> first_error;
+  const auto record_damage = [&](const repository::JobId& backup_id, const Error& error) {
+    const std::string id = repository::format_job_id(backup_id);
+    const Error damage{error.code, fmt::format("backup {} is unusable: {}", id, error.message)};
+    spdlog::error("{}", damage.message);
+    attempt.result.add_damaged_backup_ids(id);
+    first_error = first_error.value_or(damage);
+  };
+  for (const repository::UnusableBackup& backup : listing->unusable_backups) {
+    if (!is_uncommitted(backup)) {
+      record_damage(backup.id, backup.error);
+    }
+  }
+  for (size_t index = 0; index < listing->backups.size(); ++index) {
+    const repository::BackupHeader& header = listing->backups[index];
+    Result<> verified = read_backup(attempt, header, index, listing->backups.size());
+    if (!verified && verified.error().code == ErrorCode::kCorruption) {
+      record_damage(header.id, verified.error());
+    } else if (!verified && verified.error().code != ErrorCode::kNotFound) {  // Not just pruned.
+      return verified;
+    }
+  }
+  if (first_error) {
+    return make_error(first_error->code, "{} (unusable_count={})", first_error->message,
+                      attempt.result.damaged_backup_ids_size());
+  }
+  if (attempt.result.totals().backup_count() == 0 && !is_sharded(job.selection())) {
+    return tl::unexpected(explain_empty_listing(*listing, job.selection()));
+  }
+  return {};
+}
+
+}  // namespace steadydisk::worker
