@@ -7,6 +7,24 @@
 #include <cstdio>
 
 namespace steadydisk {
+namespace {
+
+// Sets errno if it fails. Without RENAME_NOREPLACE, only the lock on `source` excludes other
+// writers of `destination` between the check and the rename.
+bool rename_to_new_path(const std::string& source, const std::string& destination) {
+  if (renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE) == 0) {
+    return true;
+  }
+  if (errno != EINVAL) {
+    return false;
+  }
+  if (struct stat status{}; lstat(destination.c_str(), &status) == 0) {
+    errno = EEXIST;
+  }
+  return errno == ENOENT && std::rename(source.c_str(), destination.c_str()) == 0;
+}
+
+}  // namespace
 
 Result<PartialFile> PartialFile::open_file(const std::string& path, bool keeps_contents) {
   if (access(path.c_str(), F_OK) == 0) {
@@ -62,13 +80,13 @@ Result<> PartialFile::publish_file() const {
                       "cannot create {}: {} was removed or replaced while it was written", path_,
                       partial_path_);
   }
-  // No call suits every file system: NFS has no RENAME_NOREPLACE, and exFAT has no links.
+  // No call suits every file system: NFS has no RENAME_NOREPLACE, exFAT has no links, and many FUSE
+  // file systems have neither.
   const std::string descriptor_path = fmt::format("/proc/self/fd/{}", descriptor_.get());
   if (linkat(AT_FDCWD, descriptor_path.c_str(), AT_FDCWD, path_.c_str(), AT_SYMLINK_FOLLOW) == 0) {
     remove_partial_path();
-  } else if ((errno != EPERM && errno != EOPNOTSUPP) ||
-             renameat2(AT_FDCWD, partial_path_.c_str(), AT_FDCWD, path_.c_str(),
-                       RENAME_NOREPLACE) != 0) {
+  } else if ((errno != EPERM && errno != EOPNOTSUPP && errno != ENOSYS) ||
+             !rename_to_new_path(partial_path_, path_)) {
     return make_system_error(errno, "create", path_);
   }
   return sync_parent_directory(path_);
