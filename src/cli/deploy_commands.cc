@@ -16,6 +16,7 @@ struct DeployArguments {
   std::vector<std::string> devices;
   GatewayDescription gateway;
   FrontendDescription frontend;
+  std::string worker_host;
   FormatOptions format;
 };
 
@@ -78,6 +79,12 @@ Result<> run_join_frontend(const CommandContext& context, DeployArguments& argum
   });
 }
 
+Result<> run_join_worker(const CommandContext& context, const DeployArguments& arguments) {
+  return add_worker(arguments.path, arguments.worker_host).map([&](const HostSetup& setup) {
+    print_setups(context, {setup});
+  });
+}
+
 Result<> run_format(const CommandContext& context, const DeployArguments& arguments) {
   return format_device(arguments.path, arguments.format).map([&](const FormattedSize& size) {
     if (context.is_json) {
@@ -115,7 +122,8 @@ void add_deploy_commands(CLI::App& app, CommandContext& context) {
                               run_join_frontend<FrontendDescription::Kind::kApi>);
   CLI::App* exporter = add_command(join, "exporter", "Add a Prometheus exporter",
                                    run_join_frontend<FrontendDescription::Kind::kExporter>);
-  for (CLI::App* command : {init, node, gateway, api, exporter}) {
+  CLI::App* worker = add_command(join, "worker", "Add a backup worker", run_join_worker);
+  for (CLI::App* command : {init, node, gateway, api, exporter, worker}) {
     command->add_option("DIR", arguments->path, "The deployment directory")
         ->required()
         ->check(make_name_validator());
@@ -146,6 +154,7 @@ void add_deploy_commands(CLI::App& app, CommandContext& context) {
   gateway->add_option("--host", arguments->gateway.host, "The machine; default: NAME");
   gateway->add_option("--nbd-address", arguments->gateway.address,
                       "Also serve NBD with TLS on this host name or IP address");
+  worker->add_option("HOST", arguments->worker_host, "The machine")->required();
   for (CLI::App* command : {api, exporter}) {
     command->add_option("HOST", arguments->frontend.host, "The machine; normally a control host")
         ->required();

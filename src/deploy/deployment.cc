@@ -350,6 +350,11 @@ Result<HostSetup> add_gateway(const fs::path& directory, const GatewayDescriptio
                     {"steadydisk-gateway.socket", "steadydisk-gateway"});
 }
 
+Result<HostSetup> add_worker(const fs::path& directory, const std::string& host) {
+  return add_daemon(directory, host, "worker", {PeerRole::kWorker, host},
+                    toml::table{{"name", host}}, {"steadydisk-worker"});
+}
+
 Result<HostSetup> add_frontend(const fs::path& directory, const FrontendDescription& frontend) {
   const auto [stem, role, port] = frontend.kind == FrontendDescription::Kind::kApi
                                       ? std::tuple("api", PeerRole::kApi, kApiPort)

@@ -58,5 +58,6 @@ Result<HostSetup> add_gateway(const std::filesystem::path& directory,
                               const GatewayDescription& gateway);
 Result<HostSetup> add_frontend(const std::filesystem::path& directory,
                                const FrontendDescription& frontend);
+Result<HostSetup> add_worker(const std::filesystem::path& directory, const std::string& host);
 
 }  // namespace steadydisk

@@ -154,6 +154,8 @@ def test_deployment_survives_a_control_host_and_a_gateway_restart(
     for kind in ("api", "exporter"):
         run_steadydisk("join", kind, deployment, "host-1", "--address", hosts["host-1"])
         start_process(kind, BINARY, kind, "--config", deployment / f"hosts/host-1/{kind}.toml")
+    run_steadydisk("join", "worker", deployment, "host-1")
+    start_process("worker", BINARY, "worker", "--config", deployment / "hosts/host-1/worker.toml")
     cluster = Cluster(deployment)
 
     def have_all_joined():
@@ -194,6 +196,7 @@ def test_deployment_survives_a_control_host_and_a_gateway_restart(
         cluster.create_attached_volume("disk", MIB, "compute")
         open_export(connect_client()).pwrite(b"x" * 4096, 0)
         check_frontends(hosts["host-1"], deployment / "admin")
+        cluster.run_command("repository", "add", "needs-a-worker", f"file://{tmp_path}")
 
         leader = next(host for host in hosts
                       if "is the leader" in (tmp_path / f"{host}.log").read_text())
