@@ -1,5 +1,10 @@
 #include "api/provisioning_service.h"
 
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "api/backup_conversion.h"
 #include "api/steadydisk_v1.grpc.pb.h"
 
 namespace steadydisk::api {
@@ -97,6 +102,14 @@ void fill_response(const proto::AdminReply& reply, v1::Status& response) {
   response.set_provisioned_bytes(status.provisioned_bytes());
   response.set_used_bytes(status.used_bytes());
   response.set_capacity_bytes(status.capacity_bytes());
+}
+
+void fill_response(const proto::AdminReply& reply, v1::Batch& response) {
+  response = convert_batch(reply.job_listing().batch());
+}
+
+void fill_response(const proto::AdminReply& reply, v1::ListBackupsResponse& response) {
+  response = convert_backup_page(reply.backup_page());
 }
 
 void select_page(const auto& input, proto::ListPage& page) {
@@ -254,6 +267,53 @@ class ProvisioningService final : public v1::Provisioning::Service {
     return run_request(*context, std::move(request), *response);
   }
 
+  Status CreateBackups(ServerContext* context, const v1::CreateBackupsRequest* input,
+                       v1::Batch* response) override {
+    return start_jobs(*context, *input, *response);
+  }
+
+  Status RestoreBackup(ServerContext* context, const v1::RestoreBackupRequest* input,
+                       v1::Batch* response) override {
+    return start_jobs(*context, *input, *response);
+  }
+
+  Status VerifyBackups(ServerContext* context, const v1::VerifyBackupsRequest* input,
+                       v1::Batch* response) override {
+    return start_jobs(*context, *input, *response);
+  }
+
+  Status PruneBackups(ServerContext* context, const v1::PruneBackupsRequest* input,
+                      v1::Batch* response) override {
+    if (input->snapshot().empty() == (input->keep_count() == 0)) {
+      return {grpc::INVALID_ARGUMENT, "the request needs either a snapshot or a keep_count"};
+    }
+    return start_jobs(*context, *input, *response);
+  }
+
+  Status GetBatch(ServerContext* context, const v1::GetBatchRequest* input,
+                  v1::Batch* response) override {
+    if (input->id() == 0) {
+      return {grpc::INVALID_ARGUMENT, "the request has no id"};
+    }
+    proto::AdminRequest request;
+    request.mutable_list_jobs()->set_batch_id(input->id());
+    return run_request(*context, std::move(request), *response);
+  }
+
+  Status ListBackups(ServerContext* context, const v1::ListBackupsRequest* input,
+                     v1::ListBackupsResponse* response) override {
+    uint32_t first_shard = 0;
+    if (!input->page_token().empty() && !absl::SimpleAtoi(input->page_token(), &first_shard)) {
+      return {grpc::INVALID_ARGUMENT, "the page_token is not from ListBackups"};
+    }
+    proto::AdminRequest request;
+    proto::ListBackups& body = *request.mutable_list_backups();
+    body.set_repository(input->repository());
+    body.mutable_selection()->set_volume(input->volume());
+    body.set_first_shard(first_shard);
+    return run_request(*context, std::move(request), *response);
+  }
+
   Status GetStatus(ServerContext* context, const v1::GetStatusRequest* /*input*/,
                    v1::Status* response) override {
     proto::AdminRequest request;
@@ -262,6 +322,20 @@ class ProvisioningService final : public v1::Provisioning::Service {
   }
 
  private:
+  Status start_jobs(const ServerContext& context, const auto& input, v1::Batch& response) {
+    // An empty name would select every volume.
+    if constexpr (requires { input.volumes(); }) {
+      if (std::ranges::count(input.volumes(), "") > 0) {
+        return {grpc::INVALID_ARGUMENT, "the request has an empty name in volumes"};
+      }
+    }
+    proto::AdminRequest request;
+    *request.mutable_start_jobs() = convert_jobs(input);
+    request.mutable_start_jobs()->set_repository(input.repository());
+    request.set_retry_key(input.request_id());
+    return run_request(context, std::move(request), response);
+  }
+
   Status run_change(const ServerContext& context, const auto& input, auto& response) {
     proto::AdminRequest request = convert_request(input);
     request.set_retry_key(input.request_id());

@@ -91,6 +91,46 @@ def test_volume_lifecycle_with_typed_errors_and_pages(secure):
     assert 'steadydisk_supported_version{role="node",name="node-0",release=' in metrics
 
 
+def test_backups_and_the_roles_that_may_use_them(secure, tmp_path):
+    cluster = secure.cluster
+    provisioner = secure.add_tenant("red")
+    admin, operator, worker = (
+        secure.connect_client(role, f"api-{role}") for role in ("admin", "backup", "worker"))
+    cluster.create_attached_volume("red/a", MIB)
+    cluster.write_export("red/a", b"a" * MIB)
+    cluster.run_command("snapshot", "create", "red/a@s")
+    cluster.run_command("repository", "add", "r", f"file://{tmp_path}")
+
+    def run_jobs(client, method, **fields):
+        batch = client.call_method(method, repository="r", **fields)
+        wait_until(lambda: client.call_method("GetBatch", id=batch.id).is_finished, "it finishes")
+        return client.call_method("GetBatch", id=batch.id)
+
+    creation = dict(request_id="1", volumes=["red/a"], snapshot="s")
+    batch = run_jobs(operator, "CreateBackups", **creation)
+    assert (batch.failed_count, batch.backup_count, batch.data_bytes) == (0, 1, MIB)
+    assert run_jobs(operator, "CreateBackups", **creation).id == batch.id
+    assert run_jobs(operator, "VerifyBackups", volume="red/a").data_bytes == MIB
+    backup, = operator.list_items("backups", repository="r")
+    assert (backup.volume, backup.snapshot, backup.size_bytes) == ("red/a", "s", MIB)
+    restore = dict(volume="red/a", snapshot="s", target="red/b")
+    for client, code, method, fields in [
+        (provisioner, "PERMISSION_DENIED", "ListBackups", {}),
+        (provisioner, "PERMISSION_DENIED", "RestoreBackup", restore),
+        (worker, "PERMISSION_DENIED", "RestoreBackup", restore),
+        (operator, "PERMISSION_DENIED", "PruneBackups", dict(volumes=["red/a"], snapshot="s")),
+        (admin, "INVALID_ARGUMENT", "PruneBackups", dict(volumes=["red/a"])),
+        (admin, "INVALID_ARGUMENT", "PruneBackups", dict(volumes=[""], snapshot="s")),
+        (admin, "INVALID_ARGUMENT", "PruneBackups", dict(snapshot="s")),
+    ]:
+        assert client.get_code(method, repository="r", **fields) == code, (method, fields)
+    assert run_jobs(admin, "RestoreBackup", **restore).failed_count == 0
+    cluster.run_command("volume", "attach", "red/b", "--gateway", "gateway-0")
+    cluster.assert_contents("red/b", b"a" * MIB)
+    assert run_jobs(admin, "PruneBackups", volumes=["red/a"], snapshot="s").backup_count == 1
+    assert "no backup" in run_jobs(admin, "VerifyBackups", volume="red/a").errors[0]
+
+
 def test_repeated_request_has_one_effect_and_the_same_answer(secure):
     cluster, client = secure.cluster, secure.add_tenant("red")
     requests = [

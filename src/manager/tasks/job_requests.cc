@@ -131,7 +131,8 @@ class SubmitTask final : public AdminTask {
 
   void fill_reply(proto::AdminReply& reply) const override {
     if (is_sealing_) {
-      std::ignore = fill_job_listing(context_, submission_->batch_id, reply);
+      *reply.mutable_job_listing()->mutable_batch() =
+          *context_.jobs->queue.find_batch(submission_->batch_id);
     }
   }
 
@@ -218,7 +219,8 @@ Result<AdminTasks> plan_job_start(const AdminContext& context, const proto::Admi
   const proto::StartJobs& start = request.start_jobs();
   const JobQueue& queue = context.jobs->queue;
   if (const proto::JobBatch* batch = queue.find_sealed_batch(request.request_id())) {
-    return fill_job_listing(context, batch->id(), reply).map([] { return AdminTasks(); });
+    *reply.mutable_job_listing()->mutable_batch() = *batch;
+    return AdminTasks();
   }
   return plan_jobs(*context.jobs, start)
       .and_then([&](std::vector<proto::Job> jobs) -> Result<AdminTasks> {
