@@ -120,4 +120,4 @@ Two full-size runs of `storm` with both changes had 1 late write among 3.6 milli
 ## Reading of the code
 
 An independent reader (a model) found that a voter reported its stored promise between P4 and its next promise, which is below the term that P4 had just learned. It now reports the
-highest term of its answers. No test reaches that interval with a second restart.
+highest term of its answers. `MemberReportsTheAnsweredTermBeforeItPromisesThat` asks in that interval, and fails without the fix.

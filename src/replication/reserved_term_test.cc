@@ -96,6 +96,35 @@ TEST_P(ForgottenPromiseTest, WriteSurvivesAPowerLossWithoutTheWitness) {
   EXPECT_TRUE(has_data(GetParam(), 0, 2));
 }
 
+// The first answers end the reservation. Without the manager's record, the member then needs a
+// second round before it promises their term, and another voter's restart check can ask meanwhile.
+TEST_P(ForgottenPromiseTest, MemberReportsTheAnsweredTermBeforeItPromisesThat) {
+  ASSERT_NO_FATAL_FAILURE(secure_write_in_next_term(GetParam()));
+  const Term forgotten_term = get_status(witness_id).term;
+  discard_pending_writes(GetParam());
+  isolated_ids.clear();
+  std::set<NodeId> answered_ids;
+  Term reported_term = 0;
+  is_dropped = [&](NodeId source, NodeId, const Message& message) {
+    const auto* reply = std::get_if<RestartReply>(&message);
+    if (reply != nullptr && source == GetParam()) {
+      reported_term = reply->promised_term;
+    }
+    return reply != nullptr && !answered_ids.insert(source).second;
+  };
+  get_member(GetParam()).restart_without_manager();
+  world.run_for(1ms);
+  ASSERT_EQ(answered_ids, (std::set<NodeId>{1, witness_id}));
+  get_member(GetParam())
+      .deliver_message(1, RestartQuery{.header = {.group_id = TestMember::kGroupId,
+                                                  .receiver_id = GetParam(),
+                                                  .sender = {1, 1}}});
+  world.run_for(1ms);
+  deliver_all_messages();
+  ASSERT_EQ(get_status(GetParam()).term, first_term);
+  EXPECT_EQ(reported_term, forgotten_term);
+}
+
 INSTANTIATE_TEST_SUITE_P(Members, ForgottenPromiseTest, testing::Values(2, 3));
 
 TEST_F(ReservedTermTest, RestartOfABackupDeposesNoPrimary) {
