@@ -63,6 +63,11 @@ The socket still reconnects, but QEMU repeats no handshake, and notices no later
 A second restart still stalls such a guest until it is paused and resumed. A connection that is silent for 5 s therefore raises an alarm with that remedy.
 Only a connection that outlives the gateway's process would remove the case.
 
+A paused guest whose device has started at a reconnection is not stopped again, so its migration carries the logging flag and is refused. Setting the flag only before
+a ring's first logged write would avoid that, but is unsound: an idle disk can be the last to stop, and so decide whether QEMU reads the shared log.
+
+A restart also makes the plain name unclean. The inflight token resolves QEMU's own connection, but nothing durable shows that no NBD client has used that name.
+
 ## Untrusted memory
 
 | Hazard | Options | Choice |
@@ -71,6 +76,9 @@ Only a connection that outlives the gateway's process would remove the case.
 | A page fault waits for a disk | | Files outside tmpfs and hugetlbfs are refused. Swapped guest memory can still stall the loop. |
 | The last unmapping frees a whole guest | | A worker thread unmaps in steps of 8 MiB. |
 | A request of 32 MiB | | Copies proceed in steps of 128 KiB, and 512 KiB in each iteration. |
+| A request with hundreds of untouched pages | Prefaulting would allocate the whole guest. | A copy takes 8 ranges, each range costs at least a page, and a phase ends after 250 us. Not timed. |
+| 256 full queues | | A device has 1,024 requests in flight, like an NBD connection. Not timed. |
+| Resets that outrun the unmapping | Reusing a mapping fails if the guest changes its regions. | A memory table waits while its connection has 256 GiB or 128 mappings to unmap. |
 | A blocking eventfd | | Kicks are polled and never read. Interrupts go through io_uring. |
 
 A malformed queue halts its device and keeps the connection, since QEMU would present the same queue each second.

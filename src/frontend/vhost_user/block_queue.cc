@@ -14,6 +14,8 @@ using Kind = BlockCommand::Kind;
 constexpr size_t kMaxPhaseCost = 128 << 10;
 constexpr size_t kRequestCost = 1024;
 constexpr size_t kDescriptorCost = 128;
+constexpr size_t kMinRangeCost = 4096;  // Each range can cause a page fault.
+constexpr size_t kMaxPartRangeCount = 8;
 constexpr Duration kNoSpaceRetryInterval = 250ms;
 
 size_t compute_chain_cost(const DescriptorChain& chain) {
@@ -154,8 +156,17 @@ Result<> BlockQueue::open_ring() {
   return {};
 }
 
+std::span<std::byte> BlockQueue::take_part(const ScatterList& list, uint64_t offset,
+                                           std::span<std::byte> bytes) {
+  const ScatterList::Part part =
+      list.measure_part(offset, {std::min(bytes.size(), kMaxPhaseCost), kMaxPartRangeCount});
+  step_cost_ += std::max(part.size_bytes, part.range_count * kMinRangeCost);
+  return bytes.first(part.size_bytes);
+}
+
 Result<> BlockQueue::fetch_requests() {
-  while (step_cost_ < kMaxPhaseCost) {
+  const Instant deadline = context_.loop.get_time() + QueueScheduler::kTimeSlice;
+  do {
     if (!unsubmitted_request_) {
       if (const Result<bool> is_found = parse_next_request(); !is_found.value_or(false)) {
         return is_found.map([](bool) {});
@@ -173,8 +184,9 @@ Result<> BlockQueue::fetch_requests() {
       request.charged_bytes = bytes;
       request.input = kind == Kind::kWrite ? Buffer::allocate(data_bytes) : Buffer();
     }
-    std::span<std::byte> part = request.input.get_bytes().subspan(request.input_offset);
-    part = part.first(std::min(part.size(), kMaxPhaseCost));
+    const auto part =
+        take_part(request.chain.readable, BlockCommand::kDataOffset + request.input_offset,
+                  request.input.get_bytes().subspan(request.input_offset));
     if (Result<> copied = request.chain.readable
                               .read_bytes(*settings_.memory,
                                           BlockCommand::kDataOffset + request.input_offset, part)
@@ -182,12 +194,11 @@ Result<> BlockQueue::fetch_requests() {
         !copied) {
       return copied;
     }
-    step_cost_ += part.size();
     request.input_offset += part.size();
     if (request.input_offset == request.input.size()) {
       submit_request(*std::exchange(unsubmitted_request_, std::nullopt));
     }
-  }
+  } while (step_cost_ < kMaxPhaseCost && context_.loop.get_time() < deadline);
   schedule_step();
   return {};
 }
@@ -303,9 +314,11 @@ void BlockQueue::set_waiting_for_space(Request& request, bool is_waiting) {
 }
 
 Result<> BlockQueue::deliver_results() {
-  const size_t max_cost = step_cost_ + kMaxPhaseCost;
+  const size_t start_cost = step_cost_;
+  const Instant deadline = context_.loop.get_time() + QueueScheduler::kTimeSlice;
   while (!finished_requests_.empty()) {
-    if (step_cost_ >= max_cost) {
+    if (step_cost_ >= start_cost + kMaxPhaseCost ||
+        (step_cost_ > start_cost && context_.loop.get_time() >= deadline)) {
       schedule_step();
       break;
     }
@@ -314,13 +327,12 @@ Result<> BlockQueue::deliver_results() {
     step_cost_ += kRequestCost + destination.get_range_count();
     if (!request->output.empty()) {
       Buffer& buffer = request->output.back();
-      const auto part = buffer.get_bytes().first(std::min(buffer.size(), kMaxPhaseCost));
+      const auto part = take_part(destination, request->output_offset, buffer.get_bytes());
       if (Result<> copied =
               destination.write_bytes(*settings_.memory, request->output_offset, part);
           !copied) {
         return copied;
       }
-      step_cost_ += part.size();
       request->output_offset += part.size();
       buffer = buffer.get_slice(part.size(), buffer.size() - part.size());
       if (buffer.empty()) {

@@ -157,6 +157,47 @@ TEST_F(BlockQueueTest, QueuesShareTheMemoryLimitOfTheirDeviceInFifoOrder) {
   EXPECT_THAT(list_pending_slots(), ElementsAre(2, 4));
 }
 
+TEST_F(BlockQueueTest, QueuesShareTheRequestLimitOfTheirDevice) {
+  restart_server({.max_device_request_count = 2});
+  client = start_client();
+  submit_requests(kWrite, {0});
+  submit_requests(kWrite, {1, 2, 3}, /*queue_index=*/1);
+  EXPECT_THAT(list_pending_slots(), ElementsAre(0, 1));
+  complete_request(0);
+  EXPECT_THAT(list_pending_slots(), ElementsAre(1, 2));
+}
+
+TEST_F(BlockQueueTest, OneIterationTouchesFewPagesOfAScatteredRead) {
+  constexpr uint16_t kPageCount = 512;
+  constexpr uint64_t kTableAddress = kPageCount * kBlockBytes;
+  std::ranges::fill(volume.bytes, std::byte{7});
+  const auto chain = add_request(kRead, 0);
+  std::vector table = {chain[0]};
+  for (uint16_t page = 0; page < kPageCount; ++page) {
+    table.push_back({page * kBlockBytes, 1, chain[1].flags, static_cast<uint16_t>(page + 2)});
+  }
+  table.push_back(chain[2]);
+  const auto table_bytes = std::as_bytes(std::span(table));
+  std::ranges::copy(table_bytes, get_pointer(kTableAddress));
+  const RingDescriptor head{kTableAddress, static_cast<uint32_t>(table_bytes.size()),
+                            RingDescriptor::kIndirectFlag};
+  std::ranges::copy(get_object_bytes(head), get_pointer(get_addresses().descriptor_user_address));
+  publish_requests();
+  volume.complete_request(0);
+  size_t page_count = 0;
+  for (int iteration = 0; iteration < kPageCount; ++iteration) {
+    loop->stop();
+    loop->run();
+    const size_t previous_count = page_count;
+    while (page_count < kPageCount && get_buffer(page_count)[0] == std::byte{7}) {
+      ++page_count;
+    }
+    EXPECT_LE(page_count - previous_count, 128U);
+  }
+  EXPECT_EQ(page_count, kPageCount);
+  EXPECT_THAT(take_completed_slots(), ElementsAre(0));
+}
+
 TEST_F(BlockQueueTest, DeviceMakesProgressWhenOthersHoldAllMemory) {
   restart_server({.max_total_bytes = 1, .reserved_device_bytes = 0});
   client = start_client();

@@ -26,6 +26,21 @@ Result<> ScatterList::copy_bytes(uint64_t offset, std::span<Byte> bytes, Copy co
   return {};
 }
 
+ScatterList::Part ScatterList::measure_part(uint64_t offset, Part limit) const {
+  Part part;
+  uint64_t end_offset = 0;
+  for (const GuestRange& range : ranges_) {
+    end_offset += range.size_bytes;
+    if (end_offset > offset) {
+      part = {std::min<uint64_t>(end_offset - offset, limit.size_bytes), part.range_count + 1};
+    }
+    if (part.size_bytes == limit.size_bytes || part.range_count == limit.range_count) {
+      break;
+    }
+  }
+  return part;
+}
+
 Result<> ScatterList::read_bytes(const GuestMemory& memory, uint64_t offset,
                                  std::span<std::byte> destination) const {
   return copy_bytes(offset, destination, [&](uint64_t address, std::span<std::byte> part) {

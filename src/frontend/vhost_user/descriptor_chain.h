@@ -16,6 +16,13 @@ class ScatterList {
   uint64_t get_size() const { return size_bytes_; }
   size_t get_range_count() const { return ranges_.size(); }
 
+  struct Part {
+    size_t size_bytes = 0;
+    size_t range_count = 0;
+  };
+  // The longest part at `offset` within both values of `limit`.
+  Part measure_part(uint64_t offset, Part limit) const;
+
   // The copied bytes must lie within get_size().
   Result<> read_bytes(const GuestMemory& memory, uint64_t offset,
                       std::span<std::byte> destination) const;

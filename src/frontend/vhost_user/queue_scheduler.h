@@ -10,9 +10,14 @@ namespace steadydisk::vhost_user {
 // divides that loop's request memory among their devices.
 class QueueScheduler {
  public:
+  // Bounds work whose cost is unknown: a fault on an untouched huge page takes about 100 us.
+  static constexpr Duration kTimeSlice = 250us;
+
   struct Limits {
     size_t max_total_bytes = size_t{1} << 30;
     size_t max_device_bytes = size_t{64} << 20;
+    // As for an NBD connection. A volume's cost for each request grows with its waiting ones.
+    size_t max_device_request_count = 1024;
     // A device may hold this much, or else one request, even when max_total_bytes is exhausted.
     size_t reserved_device_bytes = size_t{1} << 20;
   };
@@ -21,6 +26,7 @@ class QueueScheduler {
   // The memory of one device's queues. It must outlive them.
   struct Account {
     size_t used_bytes = 0;
+    size_t request_count = 0;
     std::deque<Task*> waiters;
   };
 
@@ -37,10 +43,11 @@ class QueueScheduler {
    protected:
     // Returns the cost of the step, in copied bytes. It must destroy no Task.
     virtual size_t run_step() = 0;
-    // After false, a step is scheduled when memory has been released, and must repeat the call.
+    // Of one request. After false, a step is scheduled when memory has been released, and must
+    // repeat the call.
     bool try_charge_memory(size_t bytes);
     void cancel_memory_wait();
-    void release_memory(size_t bytes);
+    void release_memory(size_t bytes, size_t request_count = 1);
 
    private:
     friend class QueueScheduler;
@@ -48,6 +55,7 @@ class QueueScheduler {
     QueueScheduler& scheduler_;
     Account& account_;
     size_t charged_bytes_ = 0;
+    size_t request_count_ = 0;
     bool is_scheduled_ = false;
     bool is_waiting_ = false;
   };

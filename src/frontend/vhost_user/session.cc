@@ -15,7 +15,7 @@ constexpr uint64_t kProtocolFeatures = kMultiQueueProtocolFeature | kLogFileProt
                                        kConfigProtocolFeature | kInflightProtocolFeature;
 constexpr int kMaxMessagesPerIteration = 8;
 constexpr Duration kReopenInterval = 1s;
-// Of a save or of another device's check. After kMaxAdmissionDelay, it is kReopenInterval.
+// Of a worker or of another device's check. After kMaxAdmissionDelay, it is kReopenInterval.
 constexpr Duration kPollInterval = 500us;
 constexpr Duration kMaxAdmissionDelay = 5s;
 // Once QEMU before 9.1 has lost a connection with its device stopped, it reconnects without a
@@ -69,11 +69,14 @@ Result<> Session::open_export(const std::string& name) {
 
 void Session::read_messages() {
   for (int count = 0; count < kMaxMessagesPerIteration; ++count) {
-    Result<> result = finish_stop().and_then([this] { return send_config(); });
-    if (result && (stopping_index_ || config_request_)) {
+    Result<> result = finish_stop();
+    if (result && stopping_index_) {
       return;
     }
-    auto message = result.and_then([this] { return reader_.read_message(*socket_); });
+    auto message = result.and_then([this] {
+      return deferred_message_ ? std::exchange(deferred_message_, std::nullopt)
+                               : reader_.read_message(*socket_);
+    });
     if (message && !*message) {
       return;
     }
@@ -82,8 +85,11 @@ void Session::read_messages() {
       close_connection(result.error());
       return;
     }
+    if (deferred_message_) {
+      break;
+    }
   }
-  continuation_timer_.start(0s, [this] { read_messages(); });
+  continuation_timer_.start(deferred_message_ ? kPollInterval : 0s, [this] { read_messages(); });
 }
 
 Result<> Session::process_message(Message& message) {
@@ -118,8 +124,14 @@ Result<> Session::handle_message(Message& message) {
     case kGetMaxMemoryRegions:
       return send_number(GuestMemory::kMaxRegionCount);
     case kGetConfig:
-      config_request_ = std::move(message);
-      return {};
+      return send_config(message);
+    case kSetMemoryTable:
+      // Each device reset replaces the mappings, whose limit all guests share.
+      if (settings_.get_mapper().has_unmap_backlog()) {
+        deferred_message_ = std::move(message);
+        return {};
+      }
+      break;
     case kGetInflightRegion:
       return message.parse_payload<InflightDescription>().and_then(
           [this](const InflightDescription& request) { return send_inflight_region(request); });
@@ -174,16 +186,12 @@ Result<bool> Session::claim_attachment(bool is_new_device) {
       });
 }
 
-Result<> Session::send_config() {
-  if (!config_request_) {
-    return {};
-  }
+Result<> Session::send_config(Message& message) {
   const Result<bool> is_owner = claim_attachment(/*is_new_device=*/queues_.empty());
   if (!is_owner.value_or(true)) {
-    continuation_timer_.start(kPollInterval, [this] { read_messages(); });
+    deferred_message_ = std::move(message);
     return {};
   }
-  Message message = *std::exchange(config_request_, std::nullopt);
   const auto header = message.parse_payload<ConfigHeader>();
   if (!header) {
     return tl::unexpected(header.error());

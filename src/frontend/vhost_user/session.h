@@ -41,8 +41,7 @@ class Session {
   Result<> handle_message(Message& message);
   // False until the peer is the attachment's saved owner.
   Result<bool> claim_attachment(bool is_new_device);
-  // Answers `config_request_` unless its claim is pending.
-  Result<> send_config();
+  Result<> send_config(Message& message);
   Result<> send_inflight_region(InflightDescription description);
   void check_inflight_token();
   void reopen_export(const std::string& name);
@@ -68,9 +67,8 @@ class Session {
   Callback<> on_finished_;
   MessageReader reader_;
   DeviceSettings settings_;
-  // No message is read while either awaits its reply.
-  std::optional<uint32_t> stopping_index_;
-  std::optional<Message> config_request_;
+  std::optional<uint32_t> stopping_index_;   // No message is read until this queue has stopped.
+  std::optional<Message> deferred_message_;  // It waits for a worker thread.
   std::optional<uint64_t> reported_size_;
   bool has_owner_ = false;
   bool has_started_queue_ = false;

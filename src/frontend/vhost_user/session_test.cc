@@ -1,6 +1,10 @@
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
+
+#include <array>
+#include <latch>
 
 #include "frontend/vhost_user/server_fixture.h"
 #include "posix/descriptor_passing.h"
@@ -210,6 +214,37 @@ TEST_F(SessionTest, MessageMayArriveInSingleBytes) {
   }
   const auto reply = MessageReader().read_message(client->get_socket());
   EXPECT_EQ(reply.value().value().parse_payload<uint64_t>().value(), kMaxQueueCount);
+}
+
+TEST_F(SessionTest, ResetsWaitForTheRemovalOfTheirOldMappings) {
+  std::latch worker_release(1);
+  WorkerPool unmap_workers("unmap", 1);
+  unmap_workers.submit_job([&] { worker_release.wait(); }, /*is_urgent=*/true);
+  QueueScheduler scheduler(*loop, {});
+  OwnerTable owners(*loop, socket_directory);
+  ExitWatcher exit_watcher(*loop);
+  Session::Context context{*loop, volume, scheduler, unmap_workers, owners, exit_watcher};
+  std::array<int, 2> sockets{};
+  STEADYDISK_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) == 0);
+  const auto session =
+      std::make_unique<Session>(context, FileDescriptor(sockets[0]), "disk", [] {});
+  EXPECT_TRUE(client->use_socket(FileDescriptor(sockets[1])));
+
+  constexpr int kMaxWaitCount = 100;
+  int wait_count = 0;
+  bool has_waited = false;
+  on_client_wait = [&] {
+    if (++wait_count == kMaxWaitCount && !std::exchange(has_waited, true)) {
+      worker_release.count_down();
+    }
+  };
+  for (int reset_count = 0; reset_count < 100; ++reset_count) {
+    wait_count = 0;
+    client->reset_device();
+    EXPECT_TRUE(client->start_queues() && client->stop_queues());
+  }
+  EXPECT_TRUE(has_waited);
+  worker_release.count_down(has_waited ? 0 : 1);
 }
 
 using ServerTest = ServerFixture;

@@ -134,12 +134,27 @@ Result<MappingPointer> MemoryMapper::map_file(FileDescriptor file, FileRange ran
   mapping->page_bytes = page_bytes;
   mapping->bytes = mapping->pages.subspan(skipped_bytes, range.size_bytes);
   MappingRegistry::get_instance().add_mapping(mapping->pages.data(), {mapped_bytes, has_fault_});
-  return MappingPointer(mapping.release(), [workers = workers_](OwnedMapping* unused) {
+  return MappingPointer(mapping.release(), [workers = workers_, backlog = backlog_,
+                                            mapped_bytes](OwnedMapping* unused) {
     std::unique_ptr<OwnedMapping> owner(unused);
     if (workers != nullptr) {
-      workers->submit_job([owner = std::move(owner)] {}, /*is_urgent=*/false);
+      backlog->size_bytes += mapped_bytes;
+      ++backlog->mapping_count;
+      workers->submit_job(
+          [owner = std::move(owner), backlog, mapped_bytes]() mutable {
+            owner.reset();
+            backlog->size_bytes -= mapped_bytes;
+            --backlog->mapping_count;
+          },
+          /*is_urgent=*/false);
     }
   });
+}
+
+bool MemoryMapper::has_unmap_backlog() const {
+  constexpr size_t kShareCount = 256;
+  return backlog_->size_bytes > kMaxProcessBytes / kShareCount ||
+         backlog_->mapping_count > kMaxProcessMappingCount / kShareCount;
 }
 
 Result<MappingPointer> MemoryMapper::create_mapping(const char* name, size_t size_bytes) const {

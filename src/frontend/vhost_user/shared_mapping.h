@@ -35,13 +35,21 @@ class MemoryMapper {
   // Zeroed memory in a new file, whose size is sealed.
   Result<MappingPointer> create_mapping(const char* name, size_t size_bytes) const;
 
+  // True while so many of its mappings await the workers that it should map no more.
+  bool has_unmap_backlog() const;
   bool has_fault() const {
     std::atomic_signal_fence(std::memory_order_seq_cst);
     return *has_fault_;
   }
 
  private:
+  struct Backlog {
+    std::atomic<uint64_t> size_bytes = 0;
+    std::atomic<size_t> mapping_count = 0;
+  };
+
   WorkerPool* workers_;
+  std::shared_ptr<Backlog> backlog_ = std::make_shared<Backlog>();
   std::shared_ptr<std::atomic<bool>> has_fault_ = std::make_shared<std::atomic<bool>>();
 };
 
