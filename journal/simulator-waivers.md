@@ -15,3 +15,12 @@ is not compared.
 `RequestDelayer` still drops a request that it holds for a manager of version 1. Without that, 1 of 200 seeds with `upgrade`
 and `delayed_requests` ends with a snapshot that a stale request has created. Release 0.1.0 runs any request whenever it
 arrives, and cannot be changed. That is a known issue, with its own test.
+
+## False alarms
+
+| Seed | Report | Cause | Change |
+| --- | --- | --- | --- |
+| 31000393 | A complete copy was dropped beside two others. | Its replacement was created, completed and powered off within 10 ms, between two updates of `CopyTracker`. | A voter that the tracker has never seen counts as complete when its node restarts, as it already did after a crash. |
+| 31001631 | Two replicas differ. | One block of a doubtful write was lost. One member retained the previous versions of both of its blocks, as it must. No read can return those. | The checker omitted that of the lost block only, and only if intact. It now omits those of the whole write. |
+
+With `racks` and `shared_hosts`, one host has two rack labels. `status` reports that, so that cause may accompany an expected loss.

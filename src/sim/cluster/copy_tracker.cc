@@ -100,10 +100,16 @@ void CopyTracker::read_node(size_t node_index) {
       failure == Failure::kBlockedPort &&
       std::ranges::count(histories_, Failure::kStopped, &NodeHistory::failure) ==
           std::ssize(histories_) - 1;
+  // A whole process can also run between two updates.
+  const std::string location = node.get_location();
+  if (const std::string previous = std::exchange(histories_[node_index].location, location);
+      !previous.empty() && previous != location && node.get_store() == nullptr) {
+    assume_voters_complete(node_index, /*is_only_unseen=*/true);
+  }
   if (failure != histories_[node_index].failure || is_undetectable) {
-    histories_[node_index] = {failure, time_};
+    histories_[node_index] = {failure, time_, location};
     if (node.get_store() == nullptr) {
-      assume_voters_complete(node_index);
+      assume_voters_complete(node_index, /*is_only_unseen=*/false);
     }
   }
   if (node.get_store() == nullptr) {
@@ -131,10 +137,11 @@ void CopyTracker::read_node(size_t node_index) {
   }
 }
 
-void CopyTracker::assume_voters_complete(size_t node_index) {
+void CopyTracker::assume_voters_complete(size_t node_index, bool is_only_unseen) {
   for (auto& [id, group] : groups_) {
     for (const proto::MemberRecord& voter : group.record.voters()) {
-      if (find_history(voter.node_id()) == &histories_[node_index]) {
+      if (find_history(voter.node_id()) == &histories_[node_index] &&
+          !(is_only_unseen && group.copies.contains(voter.id()))) {
         group.copies[voter.id()] = {node_index, time_, time_};
       }
     }

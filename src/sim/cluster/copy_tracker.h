@@ -51,14 +51,15 @@ class CopyTracker {
   enum class Failure : uint8_t { kNone, kStopped, kHungDevice, kBlockedPort };
   struct NodeHistory {
     Failure failure = Failure::kNone;
-    Duration start_time;  // Of that value.
+    Duration start_time;   // Of that value.
+    std::string location;  // Of the process at the last update.
   };
 
   void run_update();
   void read_catalog();
   void read_node(size_t node_index);
   // A fill can end between the last update and the crash of its node.
-  void assume_voters_complete(size_t node_index);
+  void assume_voters_complete(size_t node_index, bool is_only_unseen);
   Failure find_failure(NodeHost& node) const;
   const NodeHistory* find_history(NodeId node_id) const;
 

@@ -1,6 +1,7 @@
 #include "sim/cluster/replica_checker.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "group/layout.h"
@@ -17,25 +18,26 @@ std::string format_replica(const ReplicaSummary& replica) {
                      replica.versions.size());
 }
 
-// A member that has stored its own substitute for a doubtful write retains the previous version for
-// as long as that write is lost. `other` has those contents in its substitute instead.
-std::vector<BlockVersion> list_shared_versions(const ReplicaSummary& replica,
-                                               const GroupHead& other) {
-  std::vector<BlockVersion> versions = replica.versions;
-  for (const BlockVersion& lost : replica.lost_versions) {
-    const BlockNumber block = lost.blocks.first;
-    const std::optional<LogIndex> index = replica.state.head.find_previous_index(lost.index, block);
-    if (!index || other.find_previous_index(lost.index, block) ||
-        std::ranges::any_of(replica.state.snapshots, [&](const SnapshotCut& cut) {
-          return cut.index >= *index && cut.index < lost.index;
-        })) {
-      continue;
-    }
-    std::erase_if(versions, [&](const BlockVersion& version) {
-      return version.blocks.first == block && version.index == *index;
+// A member that has stored its own substitute for a doubtful write retains the previous versions of
+// all its blocks for as long as one is lost. `other` has those contents in its substitute instead.
+// Returns the other versions: the intact and the lost ones.
+std::array<std::vector<BlockVersion>, 2> list_shared_versions(const ReplicaSummary& replica,
+                                                              const GroupHead& other) {
+  const auto is_retained_for_doubt = [&](const BlockVersion& version) {
+    const BlockNumber block = version.blocks.first;
+    return std::ranges::any_of(replica.lost_versions, [&](const BlockVersion& lost) {
+      return replica.state.head.find_previous_index(lost.index, block) == version.index &&
+             !other.find_previous_index(lost.index, block) &&
+             std::ranges::none_of(replica.state.snapshots, [&](const SnapshotCut& cut) {
+               return cut.index >= version.index && cut.index < lost.index;
+             });
     });
+  };
+  std::array lists{replica.versions, replica.lost_versions};
+  for (std::vector<BlockVersion>& versions : lists) {
+    std::erase_if(versions, is_retained_for_doubt);
   }
-  return versions;
+  return lists;
 }
 
 Violation compare_replica(const ReplicaSummary& replica, const ReplicaSummary& reference) {
@@ -50,8 +52,7 @@ Violation compare_replica(const ReplicaSummary& replica, const ReplicaSummary& r
   if (replica.state.head.position != reference.state.head.position ||
       replica.state.snapshots != reference.state.snapshots ||
       list_shared_versions(replica, reference.state.head) !=
-          list_shared_versions(reference, replica.state.head) ||
-      replica.lost_versions != reference.lost_versions) {
+          list_shared_versions(reference, replica.state.head)) {
     return fmt::format("{} differs from {}", format_replica(replica), format_replica(reference));
   }
   return std::nullopt;
