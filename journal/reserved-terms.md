@@ -85,7 +85,9 @@ A reservation was not modelled together with a damaged tail, a change of the spa
 conditions of P1 on the membership, and the flag of P2, have no switch, and rest on the argument above.
 
 P3, P4 and P5 each have a seeded bug, which a directed test catches. That of P4 survived the first tests, because the spare's seal
-also raises the term, so its test has no spare. 100 simulator seeds with stalls and power losses caught none of the three.
+also raises the term, so its test has no spare. 100 simulator seeds with stalls and power losses caught none of the three, since a forgotten
+promise loses a write only after further faults. `promise_checker` therefore checks the messages themselves. It catches the bug of P3 in 7 of 900 seeds, and
+that of P4 in 1 of 2,000 with `stalling_disks`. It does not cover P5.
 
 ## Results
 

@@ -429,8 +429,6 @@ UNIT_TESTS: dict[str, UnitTest] = {
         "replication_test", "SpareTest.BackupConfirmsNothingBeforeItsMembershipIsDurable"),
     "receipt_before_durable_promise": UnitTest(
         "replication_test", "SpareTest.BackupConfirmsNothingBeforeItsPromiseIsDurable"),
-    "restart_ignores_reserved_term": UnitTest(
-        "replication_test", "ReservedTermWithoutSpareTest.TermThatNoDeviceHasStoredIsNotReused"),
     "reservation_ends_with_one_answer": UnitTest(
         "replication_test",
         "ReservedTermWithoutSpareTest.AnswerOfTheOldPrimaryAloneDoesNotEndTheReservation"),

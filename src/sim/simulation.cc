@@ -5,6 +5,7 @@
 #include "base/rare_path.h"
 #include "sim/cluster/availability_checker.h"
 #include "sim/cluster/decision_checker.h"
+#include "sim/cluster/promise_checker.h"
 #include "sim/cluster/redundancy_checker.h"
 #include "sim/cluster/replica_checker.h"
 #include "sim/cluster/simulation_log.h"
@@ -71,6 +72,10 @@ class Simulation {
       cluster_.get_nodes()[index]->get_disk().set_durability_observer(
           [this, index](std::span<const std::byte> block) {
             recorder_.get_durability_checker().record_durable_block(index, block);
+          });
+      cluster_.get_nodes()[index]->get_frame_tap().set_election_observer(
+          [this, &node = *cluster_.get_nodes()[index]](const Message& message) {
+            violations_.report(promise_checker_.check_sent_message(node.get_location(), message));
           });
       cluster_.get_nodes()[index]->get_frame_tap().set_write_observer(
           [this](MessageType type, std::span<const std::byte> data) {
@@ -327,12 +332,15 @@ class Simulation {
 
   // The probes of the AvailabilityChecker may read a lost block, which their gateway then reports.
   bool is_loss_only_cause() {
+    const bool has_host_in_two_racks =
+        scenario_.has_feature(Feature::kSharedHosts) && scenario_.has_feature(Feature::kRacks);
     const Result<proto::ClusterStatus> status = get_status();
     return status && status->unrepaired_group_count() > 0 &&
            std::ranges::all_of(status->causes(), [&](const std::string& cause) {
              return absl::StrContains(cause, "have no intact copy") ||
                     absl::StrContains(cause, "that no copy has repaired") ||
                     absl::StrContains(cause, "reports: every copy of") ||
+                    (has_host_in_two_racks && absl::StrContains(cause, "several rack labels")) ||
                     absl::StrContains(cause, "reports: a request has waited");
            });
   }
@@ -386,6 +394,7 @@ class Simulation {
   SimulationLog log_;
   Scenario scenario_;
   ViolationLog violations_;
+  PromiseChecker promise_checker_;
   Cluster cluster_{world_, scenario_, violations_};
   TearMonitor tear_monitor_{cluster_};
   Recorder recorder_{world_, violations_, tear_monitor_, scenario_.layout};

@@ -38,7 +38,10 @@ class FrameTap::TappedConnection final : public Connection {
         };
     connection_->start(std::move(handlers));
   }
-  void send(std::span<const std::byte> bytes) override { connection_->send(bytes); }
+  void send(std::span<const std::byte> bytes) override {
+    observe_sent_frame(bytes);
+    connection_->send(bytes);
+  }
   void send(Buffer buffer) override { connection_->send(std::move(buffer)); }
   size_t get_queued_bytes() const override { return connection_->get_queued_bytes(); }
   bool is_closed_by_peer() const override { return connection_->is_closed_by_peer(); }
@@ -54,6 +57,21 @@ class FrameTap::TappedConnection final : public Connection {
   using Bytes = std::vector<std::byte>;
   // The header, and the first byte of the body, which is the message's type.
   static constexpr size_t kPrefixSize = sizeof(FrameHeader) + 1;
+
+  // A Channel sends all of a frame except its payload in one call.
+  void observe_sent_frame(std::span<const std::byte> bytes) {
+    if (!tap_.on_election_message_ || bytes.size() < kPrefixSize) {
+      return;
+    }
+    const auto type = static_cast<MessageType>(bytes[kPrefixSize - 1]);
+    if (type != get_message_type<VoteRequest>() && type != get_message_type<VoteReply>() &&
+        type != get_message_type<AppendRequest>() && type != get_message_type<AppendReply>()) {
+      return;
+    }
+    if (Message message; FrameParser().parse_message(bytes, message).value_or(false)) {
+      tap_.on_election_message_(message);
+    }
+  }
 
   void scan_frames(std::span<const std::byte> bytes) {
     while (!bytes.empty()) {

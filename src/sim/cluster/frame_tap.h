@@ -19,7 +19,7 @@ MessageType get_message_type() {
 // True for the messages that concern a replica group, and not a connection or the control plane.
 bool is_group_message(MessageType type);
 
-// Wraps a process's network to observe the frames that it receives, and to deliver some again.
+// Wraps a process's network to observe its frames, and to deliver some again.
 class FrameTap final : public Network {
  public:
   // `network` and `random` must outlive the tap, and the tap its connections.
@@ -31,6 +31,10 @@ class FrameTap final : public Network {
   // Reports the data of each received CommitRequest, AppendRequest, SpareOffer and PartialEntry.
   void set_write_observer(Callback<MessageType, std::span<const std::byte>> observer) {
     on_write_ = std::move(observer);
+  }
+  // Reports each vote, append and reply to one that the process sends, unless it has a payload.
+  void set_election_observer(Callback<const Message&> observer) {
+    on_election_message_ = std::move(observer);
   }
 
   std::unique_ptr<Connection> connect(const std::string& address) override;
@@ -44,6 +48,7 @@ class FrameTap final : public Network {
   Random& random_;
   Callback<MessageType> on_message_;
   Callback<MessageType, std::span<const std::byte>> on_write_;
+  Callback<const Message&> on_election_message_;
   double duplication_probability_ = 0;
 };
 
