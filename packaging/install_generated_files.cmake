@@ -14,3 +14,15 @@ foreach(unit_template ${unit_templates})
   configure_file(${unit_template} ${output_directory}/${unit} @ONLY)
   file(INSTALL ${output_directory}/${unit} DESTINATION ${CMAKE_INSTALL_PREFIX}/lib/systemd/system)
 endforeach()
+
+# A link to a directory that is not installed becomes its text.
+cmake_path(GET source_directory PARENT_PATH root)
+file(GLOB pages RELATIVE ${root} ${root}/*.md ${root}/docs/*.md)
+foreach(page ${pages})
+  file(READ ${root}/${page} text)
+  string(REGEX REPLACE "\\[([^][]*)\\]\\((\\.\\./)?(journal|model|src|tests|tools)(/[^)]*)?\\)" "\\1"
+         text "${text}")
+  file(WRITE ${output_directory}/manual/${page} "${text}")
+endforeach()
+file(INSTALL ${output_directory}/manual/ DESTINATION ${CMAKE_INSTALL_PREFIX}/share/doc/steadydisk)
+file(REMOVE_RECURSE ${output_directory}/manual)

@@ -19,7 +19,8 @@ constexpr std::array<std::string_view, 7> kSizeUnits = {"B",   "KiB", "MiB", "Gi
                                                         "TiB", "PiB", "EiB"};
 // Keeps the digits, shifted by the largest unit, within 128 bits.
 constexpr size_t kMaxDigitCount = 20;
-constexpr double kMaxCount = 1e15;  // A double holds every whole number up to it.
+constexpr uint64_t kRoundingBytes = 4096;  // Its multiples are valid sizes of volumes and stores.
+constexpr double kMaxCount = 1e15;         // A double holds every whole number up to it.
 constexpr const char* kNumberCharacters = "0123456789.";
 constexpr absl::Duration kMaxDuration = absl::Hours(24 * 3650);
 
@@ -139,16 +140,21 @@ Result<uint64_t> parse_size(std::string_view text) {
     divisor *= 10;
   }
   value <<= *shift;
-  if (digits.size() > kMaxDigitCount || value / divisor > std::numeric_limits<int64_t>::max()) {
+  const bool is_exact = value % divisor == 0;
+  value /= divisor;
+  if (!is_exact) {
+    value = (value / kRoundingBytes + 1) * kRoundingBytes;
+  }
+  if (digits.size() > kMaxDigitCount || value > std::numeric_limits<int64_t>::max()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid size \"{}\": too large (the limits are 8 EiB and {} digits)", text,
                       kMaxDigitCount);
   }
-  if (value % divisor != 0) {
+  if (!is_exact && (uint64_t{1} << *shift) < kRoundingBytes) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid size \"{}\": not a whole number of bytes", text);
   }
-  return static_cast<uint64_t>(value / divisor);
+  return static_cast<uint64_t>(value);
 }
 
 std::string format_size(uint64_t size_bytes) {

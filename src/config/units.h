@@ -15,7 +15,8 @@ namespace steadydisk {
 Result<uint64_t> parse_count(std::string_view text);
 
 // Parses "1073741824", "1G", "1GB", "1Gi", "1GiB", "1 gib" or "1.5G". Every unit is binary. The
-// result must be a whole number of bytes below 2^63.
+// result must be below 2^63. A fraction of a MiB or a larger unit that is no whole number of bytes
+// is rounded up to a multiple of 4 KiB.
 Result<uint64_t> parse_size(std::string_view text);
 
 // Rounds for display: "512 B", "2 GiB", "1.5 TiB".

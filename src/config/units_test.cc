@@ -17,6 +17,12 @@ TEST(ParseSizeTest, EveryUnitIsBinary) {
   EXPECT_EQ(parse_size("9223372036854775807").value_or(0), INT64_MAX);
 }
 
+TEST(ParseSizeTest, InexactFractionIsRoundedUpToABlock) {
+  EXPECT_EQ(parse_size("3.84TB").value_or(0), uint64_t{1'030'792'152} * 4096);
+  EXPECT_EQ(parse_size("0.1M").value_or(0), 26 * 4096);
+  EXPECT_FALSE(parse_size("7.9999999999999999999E"));
+}
+
 TEST(ParseSizeTest, ErrorNamesTheText) {
   for (const char* text :
        {"", "G", ".", "-1G", "+1G", "1X", "1Gb/s", "1,5G", "1.2.3G", "1e3", "0x10", "1 000", "0.1K",

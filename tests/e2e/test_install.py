@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import socket
 import ssl
@@ -347,6 +348,14 @@ def test_node_never_formats_a_device(tmp_path):
     assert path.read_bytes() == bytes(16 * MIB)
 
 
+def is_valid_link(page: Path, target: str) -> bool:
+    name, _, anchor = target.partition("#")
+    path = page.parent / name if name else page
+    return path.exists() and (not anchor or anchor in [
+        re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-")
+        for heading in re.findall(r"^#+ (.*)", path.read_text(), re.MULTILINE)])
+
+
 def test_installed_files_are_valid(tmp_path):
     run_program("cmake", "--install", Path(BINARY).parent, "--prefix", tmp_path)
     units = sorted((tmp_path / "lib/systemd/system").iterdir())
@@ -361,6 +370,10 @@ def test_installed_files_are_valid(tmp_path):
         '_steadydisk; echo "${COMPREPLY[@]}"',
         tmp_path / "share/bash-completion/completions/steadydisk")
     assert completion.stdout == "renew revoke\n"
+    links = [(page, target) for page in (tmp_path / "share/doc/steadydisk").rglob("*.md")
+             for target in re.findall(r"\]\((?!https?:)([^)\s]+)\)", page.read_text())]
+    assert len(links) > 100
+    assert [(page.name, target) for page, target in links if not is_valid_link(page, target)] == []
     # Each example gets as far as its missing credential, so its keys are valid.
     for path in (tmp_path / "share/doc/steadydisk/examples").iterdir():
         command = "status" if path.stem == "client" else path.stem
