@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "manager/manager_fixture.h"
+#include "manager/placement/node_sets.h"
 
 namespace steadydisk {
 namespace {
@@ -117,6 +118,46 @@ TEST_F(BalancerTest, EvensUnequalNodesInRacksAndFillsANewNode) {
   EXPECT_LT(extended.primaries, 0.1);
   EXPECT_LT(fill_count, hosts_.back().store.replicas.size() * 6 / 5);
   EXPECT_EQ(count_groups_sharing_a_rack(), 0);
+}
+
+TEST_F(BalancerTest, NewHostFillsWithoutMixingNodeSets) {
+  const auto add_devices = [&](size_t first_host_index, size_t host_count) {
+    for (size_t offset = 0; offset < host_count; ++offset) {
+      const int index = static_cast<int>(hosts_.size());
+      hosts_.emplace_back(world_, fmt::format("node-{}", index)).store = {
+          .id = hosts_.size(), .capacity_bytes = kTebibyte};
+      hosts_.back().store.host = fmt::format("host-{}", first_host_index + offset);
+      start_node(index);
+    }
+    world_.run_for(1s);
+  };
+  restart_manager();
+  std::vector<int> device_indexes;
+  for (const int device_index : {0, 1}) {
+    add_devices(0, NodeSets::kMinSetSize);
+    device_indexes.resize(hosts_.size(), device_index);
+  }
+  ASSERT_TRUE(wait_for_health("ok"));
+  create_volumes(250);
+  for (const auto& [id, state] : groups_.states) {
+    groups_.used_bytes[id] = kTebibyte / 60;
+  }
+  for (const int device_index : {0, 1}) {
+    add_devices(NodeSets::kMinSetSize, 1);
+    device_indexes.push_back(device_index);
+  }
+  run_until_no_copy_moves();
+  EXPECT_GT(hosts_.back().store.replicas.size(), 20);
+  std::map<GroupId, std::set<int>> device_indexes_by_group;
+  for (size_t index = 0; const Host& host : hosts_) {
+    for (const auto& [id, report] : host.store.replicas) {
+      device_indexes_by_group[report.group_id()].insert(device_indexes[index]);
+    }
+    ++index;
+  }
+  EXPECT_EQ(std::ranges::count_if(device_indexes_by_group,
+                                  [](const auto& entry) { return entry.second.size() > 1; }),
+            0);
 }
 
 class SpaceBeforeRacksTest : public BalancerTest {

@@ -51,7 +51,7 @@ class MembershipPlanner {
   // True if the retired member can vote, and shares a host with no voter but `voter_index`.
   bool can_reinstate(const GroupEntry& entry, int voter_index,
                      const proto::MemberRecord& retired) const;
-  const Placement& get_placement() const { return placement_; }
+  Placement& get_placement() { return placement_; }
 
  private:
   // Zero if no node can take the position of the voter at `voter_index`.

@@ -135,16 +135,26 @@ int Placement::get_penalty(const NodeState& node, const PlacementRequest& reques
                                         : int{node.is_slow || is_space_scarce});
 }
 
-std::vector<const NodeState*> Placement::sample_candidates(const PlacementRequest& request) {
+Placement::Sample Placement::sample_candidates(const PlacementRequest& request,
+                                               bool may_leave_set) {
+  if (shuffled_node_ids_.size() < nodes_.size()) {
+    update_sets();
+  }
   while (shuffled_node_ids_.size() < nodes_.size()) {
     shuffled_node_ids_.push_back(shuffled_node_ids_.size() + 1);
   }
   const size_t sample_size = request.copy_bytes == 0 ? kNewGroupSampleSize : kRebuildSampleSize;
-  std::vector<const NodeState*> candidates;
-  int lowest_penalty = std::numeric_limits<int>::max();
+  Sample sample;
+  auto& [candidates, lowest_penalty, has_skipped_nodes] = sample;
+  size_t search_length = 0;
   for (size_t index = 0; index < nodes_.size(); ++index) {
     std::swap(shuffled_node_ids_[index],
               shuffled_node_ids_[index + random_.draw_below(nodes_.size() - index)]);
+    if (!may_leave_set && !sets_.is_in_set(shuffled_node_ids_[index], request.peer_node_ids)) {
+      has_skipped_nodes = true;
+      continue;
+    }
+    ++search_length;
     const NodeState& node = get_node(shuffled_node_ids_[index]);
     if (!is_eligible(node, request)) {
       continue;
@@ -162,16 +172,24 @@ std::vector<const NodeState*> Placement::sample_candidates(const PlacementReques
     const bool can_stop_search =
         lowest_penalty == 0 ||
         ((lowest_penalty < kSharedRackPenalty || lowest_penalty == kNearlyFullPenalty) &&
-         index >= kMaxSearchLength);
+         search_length > kMaxSearchLength);
     if (can_stop_search && candidates.size() >= sample_size) {
       break;
     }
   }
-  return candidates;
+  return sample;
 }
 
 NodeId Placement::choose_node(const PlacementRequest& request) {
-  const std::vector<const NodeState*> candidates = sample_candidates(request);
+  Sample sample = sample_candidates(request, /*may_leave_set=*/false);
+  // The set matters less than racks, health and space.
+  if (sample.has_skipped_nodes && sample.penalty >= kSharedRackPenalty) {
+    if (Sample other = sample_candidates(request, /*may_leave_set=*/true);
+        other.penalty < sample.penalty) {
+      sample = std::move(other);
+    }
+  }
+  const std::vector<const NodeState*>& candidates = sample.candidates;
   double total_capacity = 0;
   double total_count = 1;
   double total_expected_bytes = 1;

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 #include <vector>
 
 #include "base/random.h"
+#include "manager/placement/node_sets.h"
 #include "manager/state/cluster_model.h"
 
 namespace steadydisk {
@@ -44,14 +46,26 @@ class Placement {
   // True if `node` works, has space, and shares no host with a peer.
   bool is_eligible(const NodeState& node, const PlacementRequest& request) const;
   bool shares_rack(const NodeState& node, const PlacementRequest& request) const;
+  bool is_in_set(const NodeState& node, const PlacementRequest& request) const {
+    return sets_.is_in_set(node.record.id(), request.peer_node_ids);
+  }
+  // Follows nodes that were removed or changed their host.
+  void update_sets() { sets_.assign_nodes(nodes_); }
 
  private:
+  struct Sample {
+    std::vector<const NodeState*> candidates;
+    int penalty = std::numeric_limits<int>::max();  // Of each candidate.
+    bool has_skipped_nodes = false;                 // Of other sets.
+  };
+
   const NodeState& get_node(NodeId id) const { return nodes_[id - 1]; }
   int get_penalty(const NodeState& node, const PlacementRequest& request) const;
-  std::vector<const NodeState*> sample_candidates(const PlacementRequest& request);
+  Sample sample_candidates(const PlacementRequest& request, bool may_leave_set);
 
   const std::deque<NodeState>& nodes_;
   Random& random_;
+  NodeSets sets_;
   std::vector<NodeId> shuffled_node_ids_;
 };
 

@@ -36,6 +36,18 @@ class PlacementTest : public testing::Test {
     return node_ids;
   }
 
+  // Places groups, and returns the peers of each node, itself included.
+  std::vector<std::set<NodeId>> collect_peers(int group_count) {
+    std::vector<std::set<NodeId>> peers(nodes_.size());
+    for (int index = 0; index < group_count; ++index) {
+      const std::vector<NodeId> node_ids = place_group();
+      for (const NodeId id : node_ids) {
+        peers[id - 1].insert(node_ids.begin(), node_ids.end());
+      }
+    }
+    return peers;
+  }
+
   std::deque<NodeState> nodes_;
   Random random_{1};
   Placement placement_{nodes_, random_};
@@ -53,6 +65,54 @@ TEST_F(PlacementTest, BalancesMembersAndSpreadsPeers) {
   for (const NodeState& node : nodes_) {
     EXPECT_NEAR(node.voter_count, 300, 3);
     EXPECT_NEAR(node.preferred_primary_count, 100, 5);
+  }
+}
+
+TEST_F(PlacementTest, NodeOfAHostWithEightHasOnePeerOnEachOtherHost) {
+  add_nodes(1000, 125);
+  std::set<NodeId> peers_of_first_host;
+  const auto peers = collect_peers(100'000);
+  for (size_t index = 0; index < peers.size(); ++index) {
+    ASSERT_LE(peers[index].size(), 125);
+    ASSERT_GE(peers[index].size(), 115);
+    ASSERT_NEAR(nodes_[index].voter_count, 300, 6);
+    if (nodes_[index].record.host() == "0") {
+      peers_of_first_host.insert(peers[index].begin(), peers[index].end());
+    }
+  }
+  EXPECT_GE(peers_of_first_host.size(), 970);
+}
+
+TEST_F(PlacementTest, DeviceOfASmallClusterHasPeersOnAllDevicesOfOtherHosts) {
+  add_nodes(48, 6);
+  EXPECT_EQ(collect_peers(5000).front().size(), 41);
+}
+
+TEST_F(PlacementTest, HostsWithDifferentNodeCountsFillEvenly) {
+  add_nodes(600, 100);
+  for (size_t index = 0; index < 250; ++index) {
+    nodes_[index].record.set_host(fmt::format("small-{}", index < 50 ? index : 50 + index / 2));
+  }
+  const auto peers = collect_peers(60'000);
+  EXPECT_LT(peers.back().size(), 300);
+  for (const NodeState& node : nodes_) {
+    ASSERT_NEAR(node.voter_count, 300, 6);
+  }
+}
+
+TEST_F(PlacementTest, GroupLeavesItsSetForSpaceAndForAThirdRack) {
+  add_nodes(240, 120, 3);
+  const PlacementRequest request{.peer_node_ids = {1, 2}, .copy_bytes = 1};
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_LE(placement_.choose_node(request), 120);
+  }
+  for (const size_t step : {3, 1}) {
+    for (size_t index = 2; index < 120; index += step) {
+      nodes_[index].statistics.set_is_full(true);
+    }
+    const NodeId id = placement_.choose_node(request);
+    ASSERT_GT(id, 120);
+    EXPECT_EQ(nodes_[id - 1].record.rack(), "2");
   }
 }
 

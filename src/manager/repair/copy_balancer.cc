@@ -80,6 +80,7 @@ void CopyBalancer::run_tick() {
   timer_.start(kTickInterval, [this] { run_tick(); });
   forget_finished_moves();
   compute_loads();
+  planner_.get_placement().update_sets();
   if (targets_.empty() || detector_.is_mass_failure()) {
     return;
   }
@@ -237,9 +238,13 @@ bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
     if (!holds_substitute(context_.state, *source.node, group)) {
       effective_source.used_fraction -= substitute_fraction;
     }
-    NodeLoad* target =
-        choose_target(effective_source,
-                      planner_.make_placement_request(group.record, health, voter_index), reason);
+    const PlacementRequest request =
+        planner_.make_placement_request(group.record, health, voter_index);
+    NodeLoad* target = choose_target(effective_source, request, reason, /*is_in_set=*/true);
+    if (target == nullptr &&
+        (reason != Reason::kImbalance || effective_source.used_fraction > kScarceSpaceFraction)) {
+      target = choose_target(effective_source, request, reason, /*is_in_set=*/false);
+    }
     has_target |= target != nullptr;
     if (target != nullptr && !target->is_busy()) {
       count_rare_path<"manager.copy_moved">();
@@ -258,8 +263,8 @@ bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
 }
 
 CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
-                                                    const PlacementRequest& request,
-                                                    Reason reason) {
+                                                    const PlacementRequest& request, Reason reason,
+                                                    bool is_in_set) {
   const Placement& placement = planner_.get_placement();
   const bool is_rack_shared = placement.shares_rack(*source.node, request);
   if ((reason == Reason::kSharedRack && !is_rack_shared) ||
@@ -279,8 +284,11 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
   NodeLoad* busy_target = nullptr;
   NodeLoad* fallback_target = nullptr;  // Of a drain, which must finish.
   for (NodeLoad* target : targets_) {
-    --remaining_check_count_;
     const NodeState& node = *target->node;
+    if (placement.is_in_set(node, request) != is_in_set) {
+      continue;
+    }
+    --remaining_check_count_;
     // A copy that goes to a much fuller node would later move again.
     if (busy_target != nullptr && target->used_fraction > busy_target->used_fraction + tolerance_) {
       break;

@@ -47,7 +47,8 @@ class CopyBalancer {
   // Returns false if no group that it examined had a target, not even a busy one.
   bool start_moves(NodeLoad& source, Reason reason);
   // Returns a busy node if the move should wait for it.
-  NodeLoad* choose_target(const NodeLoad& source, const PlacementRequest& request, Reason reason);
+  NodeLoad* choose_target(const NodeLoad& source, const PlacementRequest& request, Reason reason,
+                          bool is_in_set);
 
   const LeaderContext& context_;
   MembershipPlanner& planner_;
