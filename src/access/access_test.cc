@@ -156,6 +156,16 @@ TEST(ManagerPolicyTest, OnlyTheApiDaemonMayNameAnotherCaller) {
   EXPECT_EQ(identify_caller({PeerRole::kProvisioner}, request).role, PeerRole::kProvisioner);
 }
 
+TEST(ManagerPolicyTest, RefusedCloneNamesTheForeignVolume) {
+  proto::ToManager message;
+  auto& request = *message.mutable_admin_request()->mutable_create_volumes();
+  request.add_names("own/clone");
+  request.mutable_origin()->set_volume("other/image");
+  const Result<> result = authorize_control_message({PeerRole::kProvisioner, "own"}, message);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("'other/image', which does not belong"));
+}
+
 TEST(ManagerPolicyTest, PermitsEachMessageToItsRolesOnly) {
   using testing::ElementsAre;
   proto::ToManager message;

@@ -84,6 +84,17 @@ Result<> authorize_control_message(const PeerIdentity& peer, const proto::ToMana
   if (is_permitted(peer, message)) {
     return {};
   }
+  if (const PeerIdentity caller = identify_caller(peer, message.admin_request());
+      caller.role == PeerRole::kProvisioner) {
+    const RequestDescriptor descriptor = describe_request(message.admin_request());
+    if (const auto name = find_foreign_subject(caller.name, descriptor);
+        descriptor.is_open_to_tenants && name && !name->empty()) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "permission denied: {} may not send {} with '{:.256}', which does not "
+                        "belong to tenant '{}'",
+                        peer.format_identity(), get_request_name(message), *name, caller.name);
+    }
+  }
   const std::string& claimed_name = message.has_register_node() ? message.register_node().name()
                                                                 : message.register_gateway().name();
   return make_error(ErrorCode::kPermissionDenied, "permission denied: {} may not send {}{}",

@@ -1,7 +1,5 @@
 #include "access/tenant_policy.h"
 
-#include <algorithm>
-
 #include "base/tenant_name.h"
 
 namespace steadydisk {
@@ -28,11 +26,18 @@ bool may_name_subject(const std::string& tenant, const RequestSubject& subject) 
 
 }  // namespace
 
+std::optional<std::string> find_foreign_subject(const std::string& tenant,
+                                                const RequestDescriptor& descriptor) {
+  for (const RequestSubject& subject : descriptor.subjects) {
+    if (!may_name_subject(tenant, subject)) {
+      return subject.name;
+    }
+  }
+  return std::nullopt;
+}
+
 bool is_tenant_request(const std::string& tenant, const RequestDescriptor& descriptor) {
-  return descriptor.is_open_to_tenants &&
-         std::ranges::all_of(descriptor.subjects, [&](const RequestSubject& subject) {
-           return may_name_subject(tenant, subject);
-         });
+  return descriptor.is_open_to_tenants && !find_foreign_subject(tenant, descriptor);
 }
 
 void restrict_listing(const std::string& tenant, proto::AdminRequest& request) {
