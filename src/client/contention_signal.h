@@ -17,7 +17,7 @@ class ContentionSignal {
 
   Ping make_ping(uint64_t token, Instant now) const {
     const uint32_t rate = get_local_rate(now);
-    return {.token = token, .has_sensitive_requests = rate > 0, .sensitive_request_rate = rate};
+    return {.token = token, .sensitive_request_rate = rate};
   }
 
   // The queueing delay that holds up one sensitive request on average, by Little's law.

@@ -11,7 +11,7 @@ namespace steadydisk {
 struct DirectoryDigest {
   NodeId node_id = 0;
   std::vector<uint32_t> address_hashes;
-  // Set only while the process has sent none. A release before 0.2.1 never does.
+  // Set only while the process has sent none.
   std::optional<uint32_t> dialed_address_hash;
 
   uint32_t get_hash(NodeId id) const { return id < address_hashes.size() ? address_hashes[id] : 0; }

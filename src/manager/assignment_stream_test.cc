@@ -9,7 +9,7 @@ namespace {
 constexpr uint64_t kVolumeSize = uint64_t{8} << 40;
 constexpr size_t kGroupCount = VolumeLayout{kSmallStripeSize}.get_group_count(kVolumeSize);
 
-// The test acts as a gateway that accepts group changes.
+// The test acts as a gateway.
 class AssignmentStreamTest : public ManagerTest {
  protected:
   void SetUp() override {
@@ -25,7 +25,6 @@ class AssignmentStreamTest : public ManagerTest {
   void send_registration() {
     proto::ToManager message;
     message.mutable_register_gateway()->set_name("receiver");
-    message.mutable_register_gateway()->set_accepts_group_changes(true);
     link_.send(message);
   }
   void send_heartbeat() {

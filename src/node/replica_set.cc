@@ -168,13 +168,11 @@ void ReplicaSet::start_replica(StoredReplica& stored, std::optional<StoreMark> r
 
 Pong ReplicaSet::answer_ping(const Ping& ping) {
   const Instant now = context_.get_time();
-  sensitive_request_rate_.record_rate(
-      std::max(ping.sensitive_request_rate, ping.has_sensitive_requests ? 1U : 0U), now);
+  sensitive_request_rate_.record_rate(ping.sensitive_request_rate, now);
   const uint32_t rate = sensitive_request_rate_.get_rate(now);
   return {.token = ping.token,
           .device_delay_us =
               is_stopped_ ? std::numeric_limits<uint32_t>::max() : context_.get_device_delay_us(),
-          .is_contended = rate > 0,
           .sensitive_request_rate = rate};
 }
 

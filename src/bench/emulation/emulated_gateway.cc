@@ -24,7 +24,6 @@ void EmulatedGateway::send_registration() {
   proto::ToManager message;
   message.mutable_register_gateway()->set_name(name_);
   message.mutable_register_gateway()->set_session_id(session_id_);
-  message.mutable_register_gateway()->set_accepts_group_changes(true);
   link_->send(message);
 }
 

@@ -75,9 +75,8 @@ void add_snapshot_export(const proto::SnapshotRecord& snapshot,
   snapshot_export.set_size_bytes(snapshot.size_bytes());
 }
 
-AssignmentStream::AssignmentStream(const LeaderContext& context, GatewayState& gateway,
-                                   bool accepts_group_changes)
-    : context_(context), gateway_(gateway), accepts_group_changes_(accepts_group_changes) {
+AssignmentStream::AssignmentStream(const LeaderContext& context, GatewayState& gateway)
+    : context_(context), gateway_(gateway) {
   start_revision(/*is_full=*/true);
 }
 
@@ -120,8 +119,7 @@ void AssignmentStream::add_volume(const VolumeState& volume, const ChangedGroups
     const SentGroups previous =
         std::exchange(sent_groups_[record.id()][is_origin ? 1 : 0], current);
     const bool are_sent_groups_valid =
-        accepts_group_changes_ &&
-        (context_.options.ticket_keys.empty() || previous.permission == current.permission);
+        context_.options.ticket_keys.empty() || previous.permission == current.permission;
     IntervalSet indexes = is_origin ? changed.origin_indexes : changed.indexes;
     indexes.insert({are_sent_groups_valid ? previous.count : 0, count});
     unsent_groups_.push_back({revision_->volumes_size() - 1, is_origin, source_id,
@@ -164,18 +162,12 @@ void AssignmentStream::fill_next_update(proto::AssignmentUpdate& update) {
 
 void AssignmentStream::add_group(const UnsentGroups& unsent, const GroupEntry& group,
                                  proto::AssignmentUpdate& update) {
-  proto::VolumeAssignment& assignment = *revision_->mutable_volumes(unsent.volume_index);
+  const proto::VolumeAssignment& assignment = revision_->volumes(unsent.volume_index);
   AccessTicket permission =
       sent_groups_.at(assignment.volume_id())[unsent.is_origin ? 1 : 0].permission;
   permission.group_id = group.record.id();
   std::string ticket = sign_ticket(context_.options.ticket_keys, context_.state.get_cluster_id(),
                                    gateway_.name, std::move(permission));
-  if (!accepts_group_changes_) {
-    fill_placement(group,
-                   unsent.is_origin ? *assignment.add_origin_groups() : *assignment.add_groups());
-    assignment.add_access_tickets(std::move(ticket));
-    return;
-  }
   proto::GroupChange& change = *update.add_group_changes();
   change.set_volume_id(assignment.volume_id());
   change.set_is_origin(unsent.is_origin);

@@ -20,9 +20,8 @@ void add_snapshot_export(const proto::SnapshotRecord& snapshot,
 // changed, so a gateway learns of a grant or a snapshot only once it has the tickets for it.
 class AssignmentStream {
  public:
-  // The first revision lists every volume. A gateway of version 1 does not accept group changes,
-  // and gets whole assignments in one message.
-  AssignmentStream(const LeaderContext& context, GatewayState& gateway, bool accepts_group_changes);
+  // The first revision lists every volume.
+  AssignmentStream(const LeaderContext& context, GatewayState& gateway);
 
   GatewayState& get_gateway() const { return gateway_; }
   bool has_update() const {
@@ -55,7 +54,6 @@ class AssignmentStream {
 
   const LeaderContext& context_;
   GatewayState& gateway_;
-  bool accepts_group_changes_;
   uint64_t name_check_id_ = 0;
   uint64_t sent_name_check_id_ = 0;
   std::map<VolumeId, std::array<SentGroups, 2>> sent_groups_;  // By is_origin.

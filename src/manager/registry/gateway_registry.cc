@@ -115,7 +115,7 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
     gateway.clients.set_is_outdated(true);  // An earlier release has led since the last report.
     state.save_gateway(gateway);
   }
-  sessions_.try_emplace(id, context_, gateway, request.accepts_group_changes());
+  sessions_.try_emplace(id, context_, gateway);
   gateway.presence = {id, request.session_id(), context_.get_time()};
   gateway.is_down = false;
   gateway.vhost_user_directory = request.vhost_user_directory();

@@ -25,8 +25,8 @@ class GatewayRegistry {
 
  private:
   struct Session {
-    Session(const LeaderContext& context, GatewayState& gateway, bool accepts_group_changes)
-        : assignments(context, gateway, accepts_group_changes), timer(context.runtime.loop) {}
+    Session(const LeaderContext& context, GatewayState& gateway)
+        : assignments(context, gateway), timer(context.runtime.loop) {}
 
     AssignmentStream assignments;
     bool is_update_scheduled = false;
