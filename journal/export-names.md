@@ -75,9 +75,18 @@ The remainder is thus the destruction of every copy of one fact, together with a
 ## The rise
 
 Converting the ledger's ended records into marks would refuse a running guest whose volume has a former client. Dropping them would admit that client.
-So records from below version 4 stay in force, and admit their own client despite a mark. Later records are advisory. They still make an unforced detach wait for a guest that is
-about to reconnect, and identify a renamed or paused gateway on one machine. Deleting the ledger needs a replacement for those uses.
-A list of open leases in the state file is not one: without process ids a guest that has exited keeps its volume in use, and a close just before a crash is not saved.
+So records from below version 4 stay in force, and admit their own client despite a mark. The ledger gets no later record.
+
+| What the ledger did at version 4 | Covered by marks | Now |
+| --- | --- | --- |
+| Refuse the client of an export that ends after the rise, wherever it began | Yes. Plain connections are counted below version 4 too, and a restart makes them unclean. | Marks only |
+| Refuse the client of an export that ended before the rise, whose name is exported again at the rise | No. That name must stay usable for its running guest. | The old records, until their process exits or `--forget-clients` |
+| Keep an export in use until its client has reconnected | No | `ExportUsers`: tokens and process ids in the state file |
+| Identify a renamed or paused gateway on one machine | No. Marks are inherited that way. | The ledger's empty copy in the catalog, with its boot id and socket path |
+
+`ExportUsers` guards no data, so no client waits for its save, and a connection no longer writes the client file or the catalog. It is weaker than the records that it
+replaces: an unforced command succeeds if the state file is lost, if the gateway itself has closed the connection, or if a new leader has never heard from a reader's gateway.
+The next release can delete the ledger if it refuses to finalize while a gateway has a record, and keeps the boot id and socket path in the gateway's own record.
 
 An export that ended below version 4 has no mark, so the rise marks all names of every gateway, except those of its present exports. `upgrade finalize --forget-clients` is the upgrade step.
 A separate command afterwards was not enough: the rolling upgrade test reads new snapshots all the time, and one was refused.

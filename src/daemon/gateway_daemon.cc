@@ -159,6 +159,7 @@ Result<> GatewayDaemon::run_daemon() {
   if (Result<> described = describe_process(ledger_options); !described) {
     return described;
   }
+  gateway.is_process_running = is_process_running;
   gateway.boot_id = ledger_options.boot_id;
   gateway.socket_path = ledger_options.socket_path = std::filesystem::absolute(nbd_socket);
   if (network_thread_count > kMaxNetworkThreadCount) {

@@ -45,6 +45,9 @@ class ExportLease {
   virtual Result<> admit_client() = 0;
   // Replaces admit_client() for a client that is known to have used these very exports.
   virtual void readmit_client() {}
+  // Call once for an admitted client. After a restart of the gateway, its exports then stay in use
+  // until that process has reconnected or exited. `process_id` is zero if it is unknown.
+  virtual void record_client_process(uint32_t /*process_id*/) {}
   // The admitted client will not reconnect. Without this call, destroying the handle makes the
   // gateway refuse its plain names for later exports.
   virtual void record_clean_end() = 0;

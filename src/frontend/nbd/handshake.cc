@@ -247,14 +247,17 @@ Result<> Handshake::select_export(std::string_view name, std::unique_ptr<Volume>
   if (context_export_name_ == name) {
     select_contexts(selected, selected_contexts_);
   }
-  const Result<> admission =
-      registry_ == nullptr
-          ? selected.volume->admit_client()
-          : registry_->register_client(*selected.volume, connection_.get_client_address())
-                .map([&](std::unique_ptr<ClientRegistration> registration) {
-                  selected.registration = std::move(registration);
-                });
-  return admission.map([&] { export_ = std::move(selected); });
+  const ClientAddress address = connection_.get_client_address();
+  const Result<> admission = registry_ == nullptr
+                                 ? selected.volume->admit_client()
+                                 : registry_->register_client(*selected.volume, address)
+                                       .map([&](std::unique_ptr<ClientRegistration> registration) {
+                                         selected.registration = std::move(registration);
+                                       });
+  return admission.map([&] {
+    selected.volume->record_client_process(address.process_id);
+    export_ = std::move(selected);
+  });
 }
 
 uint16_t Handshake::get_export_flags(const Volume& volume) const {

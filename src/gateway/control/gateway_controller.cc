@@ -32,6 +32,7 @@ GatewayController::GatewayController(Environment environment, ClusterId cluster_
            .on_admitted = [this] { schedule_advance(); },
            .on_duplicate = [this](const Error& error) { environment_.on_fatal_error(error); }}) {
   context_.on_change = [this] { schedule_advance(); };
+  exports_.get_users().on_change = lifetime_.bind([this] { state_file_.mark_changed(); });
   context_.checks_snapshot_names = true;
   version_subscription_ =
       runtime_.versions.subscribe_to_rise([this] { state_file_.mark_changed(); });
@@ -52,6 +53,9 @@ void GatewayController::load_state(const proto::GatewayState& state) {
     StateFile::Parts saved_parts;
     exports_.set_saved_grants(exports_.append_assignments(saved_parts));
   }
+  if (state.boot_id() == environment_.options.boot_id) {
+    exports_.get_users().load_state(state, runtime_.loop.get_time());
+  }
   clients_.start_tracking({.name = environment_.options.name,
                            .cluster_id = get_cluster_id(),
                            .session_id = environment_.session_id,
@@ -68,6 +72,10 @@ proto::GatewayState GatewayController::make_state() {
   state.set_restart_count(restart_count_);
   if (exports_.get_marks().sequence() != 0) {
     *state.mutable_export_marks() = exports_.get_marks();
+  }
+  exports_.get_users().fill_state(state);
+  if (!state.users().empty()) {
+    state.set_boot_id(environment_.options.boot_id);
   }
   clients_.fill_state(state);
   nodes_.fill_state(state);
@@ -133,6 +141,7 @@ bool GatewayController::answer_release_request(const proto::ReleaseRequest& requ
     return false;
   }
   clients_.forget_exited_processes();
+  forget_absent_users();
   const std::optional<bool> is_released =
       exports_.try_release(request.volume_id(), request.grant());
   if (!is_released) {
@@ -146,6 +155,11 @@ bool GatewayController::answer_release_request(const proto::ReleaseRequest& requ
   reply.set_is_released(*is_released);
   manager_.get_link().send(message);
   return true;
+}
+
+void GatewayController::forget_absent_users() {
+  exports_.get_users().forget_absent_users(runtime_.loop.get_time(),
+                                           environment_.options.is_process_running);
 }
 
 bool GatewayController::has_manager() const {
@@ -181,6 +195,7 @@ void GatewayController::run_periodic_tasks() {
                      environment_.options.name)});
   }
   clients_.run_periodic_checks();
+  forget_absent_users();
   heartbeats_.start_period();
   if (is_admitted() && !has_manager()) {
     admission_.get_announcer().relay_heartbeat(environment_.options.name, heartbeats_.get_faults());

@@ -44,6 +44,7 @@ class GatewayController {
   void apply_update(const proto::AssignmentUpdate& update);
   // Returns false if the answer must wait.
   bool answer_release_request(const proto::ReleaseRequest& request);
+  void forget_absent_users();
   bool has_manager() const;
   void schedule_advance();
   void advance_state();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -16,6 +18,7 @@ struct GatewayOptions {
   std::string socket_path;
   std::string vhost_user_directory;  // For `volume show`. Empty if there are no such sockets.
   ClientTracker* client_tracker = nullptr;  // Optional. It must outlive the gateway.
+  std::function<bool(uint32_t process_id)> is_process_running = [](uint32_t) { return true; };
 };
 
 }  // namespace steadydisk

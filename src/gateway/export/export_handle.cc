@@ -29,6 +29,7 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   ExportHandle(std::shared_ptr<VolumeSession> session, const ExportHandleOptions& options)
       : session_(std::move(session)),
         plain_names_(options.plain_names),
+        users_(options.users),
         token_(options.token),
         has_plain_name_(options.has_plain_name),
         lease_(session_->leases_.insert(session_->leases_.end(), this)) {
@@ -98,6 +99,13 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
     for (const ExportUse& use : list_uses()) {
       if (auto usage = use.has_plain_name ? plain_names_.add_connection(use.token) : nullptr) {
         plain_name_usages_.push_back(std::move(usage));
+      }
+    }
+  }
+  void record_client_process(uint32_t process_id) override {
+    if (has_export_tokens(session_->context_)) {
+      for (const ExportUse& use : list_uses()) {
+        user_entries_.push_back(users_.add_connection(use, process_id));
       }
     }
   }
@@ -266,6 +274,8 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
 
   std::shared_ptr<VolumeSession> session_;
   PlainNameTable& plain_names_;
+  ExportUsers& users_;
+  std::vector<std::shared_ptr<void>> user_entries_;
   ExportToken token_;
   bool has_plain_name_;
   std::vector<PlainNameTable::UsagePointer> plain_name_usages_;

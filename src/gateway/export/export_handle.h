@@ -2,14 +2,17 @@
 
 #include <memory>
 
+#include "gateway/export/export_users.h"
 #include "gateway/export/plain_name_table.h"
 #include "gateway/export/volume_session.h"
 
 namespace steadydisk {
 
 struct ExportHandleOptions {
-  PlainNameTable& plain_names;  // It must outlive the handle.
-  ExportToken token = 0;        // Of the export.
+  // These two must outlive the handle.
+  PlainNameTable& plain_names;
+  ExportUsers& users;
+  ExportToken token = 0;  // Of the export.
   bool has_plain_name = false;
 };
 

@@ -403,7 +403,9 @@ std::optional<bool> ExportTable::try_release(uint64_t volume_id, uint64_t grant)
 bool ExportTable::has_dependent_client(const Entry& entry) const {
   const proto::VolumeAssignment& header = entry.get_header();
   const GatewayContext::OpenSnapshots uses = list_open_snapshots();
-  bool has_volume_client = entry.session->has_lease();
+  bool has_volume_client = entry.session->has_lease() ||
+                           std::ranges::count(users_.get_awaited_users(), compute_token(entry),
+                                              &proto::ExportUser::token) > 0;
   clients_.visit_disconnected_clients([&](const proto::ExportClient& client) {
     has_volume_client |= client.volume_id() == header.volume_id() && client.snapshot_epoch() == 0;
   });
@@ -415,6 +417,11 @@ bool ExportTable::has_dependent_client(const Entry& entry) const {
 
 GatewayContext::OpenSnapshots ExportTable::list_open_snapshots() const {
   GatewayContext::OpenSnapshots snapshots = context_.open_snapshots;
+  for (const proto::ExportUser& user : users_.get_awaited_users()) {
+    if (user.snapshot_epoch() != 0) {
+      snapshots.emplace(user.volume_id(), user.snapshot_epoch());
+    }
+  }
   clients_.visit_disconnected_clients([&](const proto::ExportClient& client) {
     if (client.snapshot_epoch() != 0) {
       snapshots.emplace(client.volume_id(), client.snapshot_epoch());
@@ -452,7 +459,7 @@ Result<std::unique_ptr<Volume>> ExportTable::open_session(std::shared_ptr<Volume
                       "attachment or snapshot has ended",
                       name);
   }
-  return open_export_handle(std::move(session), {plain_names_, token, is_plain_name(name)});
+  return open_export_handle(std::move(session), {plain_names_, users_, token, is_plain_name(name)});
 }
 
 Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name) {

@@ -31,6 +31,7 @@ class ExportTable {
       on_attachment = [](const auto&...) {};
 
   const proto::ExportMarks& get_marks() const { return plain_names_.get_marks(); }
+  ExportUsers& get_users() { return users_; }
 
   // Returns false if only groups have changed.
   bool apply_update(const proto::AssignmentUpdate& update);
@@ -113,6 +114,7 @@ class ExportTable {
   GatewayContext& context_;
   ClientTracker& clients_;
   PlainNameTable plain_names_{context_.pool.get_cluster_id()};
+  ExportUsers users_;
   std::map<uint64_t, Entry> entries_;  // By volume_id.
   // Includes every volume whose attachment has a transition to make, so that the work of an update
   // does not depend on the number of volumes. Each has a session.

@@ -113,8 +113,7 @@ void ClientConfirmation::forget_clients(ClusterState& state, GatewayState& gatew
   ForgottenClients& forgotten = gateway.forgotten_client_names[name];
   forgotten = {gateway.get_pending_revision(), volume.record.id(), {}, forgotten.is_applied};
   update_forgotten_exports(state, gateway, forgotten);
-  if (state.get_cluster_version() < kExportTokenVersion ||
-      !std::ranges::all_of(gateway.clients.clients(), &proto::ExportClient::is_advisory)) {
+  if (state.get_cluster_version() < kExportTokenVersion || !gateway.clients.clients().empty()) {
     applied_flags_[name] = forgotten.is_applied;
   }
 }

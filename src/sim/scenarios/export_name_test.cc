@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "gateway/export/gateway_state.pb.h"
 #include "sim/scenarios/registered_volume.h"
 #include "sim/scenarios/restore_fixture.h"
 
@@ -176,6 +177,24 @@ TEST_F(ExportNameTest, PlainNameIsRefusedUntilItsLastConnectionHasEnded) {
   volume.reset();
   world.run_for(100ms);
   EXPECT_TRUE(can_connect("v"));
+}
+
+TEST_F(ExportNameTest, ProcessKeepsItsExportInUseAcrossARestartWithoutALedgerRecord) {
+  constexpr const char* kUnforcedDetachRequest = "detach_volumes { names: 'v' }";
+  ASSERT_TRUE(register_client(get_gateway(0), volume, {.process_id = 7}));
+  world.run_for(1s);
+  kill_gateway();
+  proto::GatewayState state;
+  ASSERT_TRUE(state.ParseFromString(get_gateway(0).get_state_file().get_contents()));
+  EXPECT_EQ(state.clients().clients_size(), 0);
+
+  start_gateway();
+  ASSERT_TRUE(register_lost_client(get_gateway(0), "v", {.process_id = 8}));
+  const Result<proto::AdminReply> reply = execute_request(kUnforcedDetachRequest);
+  ASSERT_FALSE(reply);
+  EXPECT_THAT(reply.error().message, HasSubstr("is in use"));
+  ASSERT_TRUE(register_lost_client(get_gateway(0), "v", {.process_id = 7}));
+  run_request(kUnforcedDetachRequest);
 }
 
 TEST_F(ExportNameTest, MarkOutlivesTheVolumeTheGatewayAndItsFiles) {
@@ -444,6 +463,16 @@ TEST_F(UpgradedExportNameTest, ConfirmationDoesNotCoverAnExportThatSpansTheFinal
   run_request("forget_clients { all_gateways: true }");
   attach_again();
   EXPECT_FALSE(can_connect("v"));
+}
+
+TEST_F(UpgradedExportNameTest, LedgerStillRefusesAFormerClientOfANameThatSpansTheFinalization) {
+  ASSERT_TRUE(register_lost_client(get_gateway(0), "v", {.process_id = 7}));
+  attach_again();
+  finalize_upgrade();
+  kill_gateway();
+  start_gateway();
+  EXPECT_FALSE(register_lost_client(get_gateway(0), "v", {.process_id = 7}));
+  EXPECT_TRUE(register_lost_client(get_gateway(0), "v", {.process_id = 8}));
 }
 
 TEST_F(UpgradedExportNameTest, FinalizationWithAConfirmationMarksOnlyLaterEnds) {

@@ -64,15 +64,13 @@ bool is_current_before(const proto::ExportClient& client, uint64_t grant) {
 }  // namespace
 
 bool ClientLedger::was_client_admitted(const proto::ExportClient& client) const {
-  const RecordPointer record = find_record(client);
-  return record && !record->client.is_advisory();
+  return find_record(client) != nullptr;
 }
 
 bool ClientLedger::poll_saved(std::span<const RecordPointer> records, Callback<> on_progress) {
   const bool is_saved = std::ranges::all_of(records, [this](const RecordPointer& record) {
-    return record->client.is_advisory() ||
-           record->sequence <=
-               (record->client.host().empty() ? saved_sequences_.local : saved_sequences_.remote);
+    return record->sequence <=
+           (record->client.host().empty() ? saved_sequences_.local : saved_sequences_.remote);
   });
   if (!is_saved) {
     save_waiters_.push_back(std::move(on_progress));
@@ -92,9 +90,6 @@ Result<> ClientLedger::check_client(const proto::ExportClient& client) {
     compact_records();
   }
   for (const auto& [volume_id, record] : records_) {
-    if (record->client.is_advisory()) {
-      continue;
-    }
     // A process that has lost no connection does not reconnect. Over TCP, a close can be lost.
     if (may_be_same_client(record->client, client) && !is_same_export(record->client, client) &&
         (record->is_disconnected || !is_known_process(record->client))) {
@@ -105,7 +100,7 @@ Result<> ClientLedger::check_client(const proto::ExportClient& client) {
           client.process_id(), client.export_name());
     }
   }
-  if (!client.is_advisory() && !is_known_process(client) && count_records() >= kMaxRecordCount &&
+  if (accepts_new_records() && !is_known_process(client) && count_records() >= kMaxRecordCount &&
       !find_record(client)) {
     return make_error(
         ErrorCode::kUnavailable,
@@ -130,7 +125,7 @@ void ClientLedger::compact_records() {
     const bool is_selected =
         record.connection_count == 0 && record.client.has_export_ended() &&
         (record.client.snapshot_epoch() != 0 || record.client.volume_id() == 0) &&
-        !is_known_process(record.client) && !record.client.is_advisory();
+        !is_known_process(record.client);
     if (is_selected) {
       *ended.add_clients() = record.client;
     }
@@ -162,7 +157,9 @@ ClientLedger::RecordPointer ClientLedger::add_connection(const proto::ExportClie
     return record.client.is_presumed() && may_be_same_client(record.client, client);
   });
   RecordPointer record = find_record(client);
-  if (!record) {
+  if (!record && !accepts_new_records()) {
+    record = std::make_shared<Record>(Record{client});
+  } else if (!record) {
     record = records_.emplace(client.volume_id(), std::make_shared<Record>(Record{client}))->second;
     on_change_();
     record->sequence = get_sequence();
@@ -221,7 +218,7 @@ void ClientLedger::remove_connection(const RecordPointer& record, bool has_clien
   if (!has_client_ended && !std::exchange(record->is_disconnected, true)) {
     record->client.set_is_connection_lost(record->client.process_id() == 0);
   }
-  if (--record->connection_count > 0) {
+  if (--record->connection_count > 0 || !find_record(record->client)) {
     return;
   }
   if (record->is_disconnected) {
@@ -313,9 +310,6 @@ void ClientLedger::forget_ended_clients(const std::string& name) {
 void ClientLedger::forget_exited_processes() {
   erase_records([&](const Record& record) {
     const proto::ExportClient& client = record.client;
-    if (record.connection_count == 0 && client.is_advisory() && client.has_export_ended()) {
-      return true;
-    }
     if (record.connection_count > 0 || client.process_id() == 0) {
       return false;
     }

@@ -22,7 +22,8 @@ inline constexpr uint64_t kBootTime = 2;  // 1 stands for an unknown start of th
 // The clients that have opened an export, and have not been seen to end. A client that loses its
 // connection opens the same name again, at any later time, and repeats its requests. The ledger
 // refuses it if the name has come to mean another attachment or snapshot since. From cluster
-// version 4 on, ExportMarks do that, and new records are advisory.
+// version 4 on, ExportMarks do that, and the ledger gets no new record. The old ones stay in force,
+// because no mark tells a former client from the client of an export that began below version 4.
 class ClientLedger {
  public:
   struct Record {
@@ -57,11 +58,13 @@ class ClientLedger {
   };
   // Of a copy that is made now.
   std::function<uint64_t()> get_sequence = [] { return 0; };
+  std::function<bool()> accepts_new_records = [] { return true; };
 
   // Fails if `client` may have used its export_name for an export that has ended.
   Result<> check_client(const proto::ExportClient& client);
   // True if `client` was admitted to its export below cluster version 4.
   bool was_client_admitted(const proto::ExportClient& client) const;
+  // Unless accepts_new_records(), a new client's record is not part of the ledger.
   RecordPointer add_connection(const proto::ExportClient& client);
   // If it returns false, the next set_saved_sequences() calls `on_progress`.
   bool poll_saved(std::span<const RecordPointer> records, Callback<> on_progress);

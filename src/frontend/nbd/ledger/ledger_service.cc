@@ -65,6 +65,9 @@ LedgerService::LedgerService(Runtime runtime, LedgerOptions options)
       reconnection_deadline_(runtime.loop.get_time() + kReconnectionTimeout) {
   ledger_.get_start_time = options_.get_start_time;
   ledger_.get_sequence = [this] { return recovery_->get_sequence(); };
+  ledger_.accepts_new_records = [this] {
+    return runtime_.versions.get_cluster_version() < kExportTokenVersion;
+  };
 }
 
 proto::ExportClient LedgerService::make_client(const ExportUse& use,
@@ -79,7 +82,6 @@ proto::ExportClient LedgerService::make_client(const ExportUse& use,
   client.set_host(address.host);
   client.set_max_start_time(
       address.process_id == 0 ? 0 : options_.get_start_time(address.process_id).value_or(0));
-  client.set_is_advisory(runtime_.versions.get_cluster_version() >= kExportTokenVersion);
   return client;
 }
 

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "base/callback.h"
+#include "base/time.h"
+#include "gateway/export/gateway_state.pb.h"
+#include "volume/export_lease.h"
+
+namespace steadydisk {
+
+// Keeps an export in use from a gateway's restart until its client has reconnected, so that ending
+// it still needs --force. It refuses and delays no client, and no data depends on it.
+class ExportUsers {
+ public:
+  // The result of fill_state() is outdated. It must only schedule work.
+  Callback<> on_change = [] {};
+
+  // The connection is listed until the result is destroyed. `process_id` is zero if unknown.
+  std::shared_ptr<void> add_connection(const ExportUse& use, uint32_t process_id);
+  void fill_state(proto::GatewayState& state) const;
+  // `state` must be of the present boot.
+  void load_state(const proto::GatewayState& state, Instant now);
+
+  // The users of an earlier process that have yet to reconnect. Their exports may have ended.
+  const std::vector<proto::ExportUser>& get_awaited_users() const { return awaited_users_; }
+  void forget_absent_users(Instant now, const std::function<bool(uint32_t)>& is_process_running);
+
+ private:
+  std::list<proto::ExportUser> connected_users_;
+  std::vector<proto::ExportUser> awaited_users_;
+  Instant reconnection_deadline_;
+};
+
+}  // namespace steadydisk
