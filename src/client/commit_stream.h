@@ -54,6 +54,7 @@ class CommitStream : private Exchange::Observer {
   LogPosition get_watermark() const { return watermark_; }
   // The highest position that was acknowledged before its commit. Reads must include it too.
   LogPosition get_secured_position() const { return secured_position_; }
+  void set_secured_position(LogPosition position) { secured_position_ = position; }
   void raise_watermark(LogPosition position) {
     watermark_ = std::max(watermark_, position);
     is_watermark_missing_ = false;

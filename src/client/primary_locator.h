@@ -28,6 +28,11 @@ class PrimaryLocator {
   Term get_term() const { return term_; }
   // The current target, or else the preferred primary.
   Member get_likely_primary() const;
+  // Continues with the get_term() and get_likely_primary() of another locator.
+  void set_likely_primary(Term term, Member member) {
+    term_ = term;
+    target_ = member;
+  }
   // Keeps the target unless it has failed or is suspect. Empty if every member is suspect.
   std::optional<Member> select_target();
   // True if a member other than the target is not suspect.

@@ -358,6 +358,19 @@ ClientAddress Socket::get_client_address() const {
   return identify_peer_process(descriptor_);
 }
 
+bool Socket::is_releasable() const {
+  return state_ == State::kConnected && is_paused_ && !receive_operation_ &&
+         send_queue_.get_size() == 0;
+}
+
+FileDescriptor Socket::release_descriptor(std::string& input) {
+  for (const Buffer& buffer : backlog_) {
+    input.append(reinterpret_cast<const char*>(buffer.data()), buffer.size());
+  }
+  state_ = State::kClosed;
+  return std::move(descriptor_);
+}
+
 void Socket::close_silently() {
   if (std::exchange(state_, State::kClosed) == State::kConnected) {
     // It ends sends and receives, and the peer learns at once. The descriptor closes when the last

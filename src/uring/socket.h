@@ -41,6 +41,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool is_closed_by_peer() const;
   ClientAddress get_client_address() const;
   PrefetchList& get_prefetch_list() { return prefetch_list_; }
+  // As in TransferableConnection.
+  bool is_releasable() const;
+  FileDescriptor release_descriptor(std::string& input);
   // No handler is called afterwards.
   void close_silently();
 

@@ -12,6 +12,7 @@
 #include "io/throttled_warning.h"
 #include "uring/ring.h"
 #include "uring/socket.h"
+#include "uring/socket_transfer.h"
 
 namespace steadydisk {
 namespace {
@@ -23,7 +24,7 @@ constexpr Duration kSocketFileCheckInterval = 1s;
 constexpr int kMaxAcceptsPerIteration = 64;
 constexpr std::string_view kDescriptorPrefix = "descriptor:";
 
-class UringConnection final : public Connection {
+class UringConnection final : public TransferableConnection {
  public:
   explicit UringConnection(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {
     socket_->get_prefetch_list().add_object(*this);
@@ -45,6 +46,10 @@ class UringConnection final : public Connection {
   bool is_closed_by_peer() const override { return socket_->is_closed_by_peer(); }
   ClientAddress get_client_address() const override { return socket_->get_client_address(); }
   PrefetchList* get_prefetch_list() override { return &socket_->get_prefetch_list(); }
+  bool is_releasable() const override { return socket_->is_releasable(); }
+  FileDescriptor release_socket(std::string& input) override {
+    return socket_->release_descriptor(input);
+  }
 
  private:
   std::shared_ptr<Socket> socket_;
@@ -91,7 +96,7 @@ int bind_and_listen(const FileDescriptor& descriptor, const SocketAddress& addre
 // Receives an accepted socket, and the address of its listener.
 using AcceptHandler = Callback<FileDescriptor, const SocketAddress&>;
 
-class UringListener final : public Listener {
+class UringListener final : public TransferableListener {
  public:
   UringListener(UringEventLoop& loop, FileDescriptor descriptor, const SocketAddress& address,
                 AcceptHandler on_accept, bool is_inherited = false)
@@ -109,7 +114,7 @@ class UringListener final : public Listener {
 
   ~UringListener() override {
     loop_.get_ring().cancel_operation(poll_operation_);
-    if (is_inherited_) {
+    if (is_inherited_ || is_suspended_) {
       return;
     }
     // Frees the port at once, although the poll operation still holds the descriptor.
@@ -120,6 +125,14 @@ class UringListener final : public Listener {
   }
 
   std::string get_address() const override { return address_.format_address(); }
+  const FileDescriptor& get_socket() const override { return shared_->descriptor; }
+  void set_suspended(bool is_suspended) override {
+    if (std::exchange(is_suspended_, is_suspended) != is_suspended) {
+      is_suspended ? stop_accepting() : wait_for_connection();
+    }
+  }
+  bool is_inherited() const override { return is_inherited_; }
+  void set_inherited(bool is_inherited) override { is_inherited_ = is_inherited; }
 
  private:
   // Shared with the poll operation, during whose handler the listener may be destroyed.
@@ -128,10 +141,17 @@ class UringListener final : public Listener {
     AcceptHandler on_accept;
   };
 
+  void stop_accepting() {
+    lifetime_.reset();
+    retry_timer_.cancel();
+    loop_.get_ring().cancel_operation(poll_operation_);
+  }
+
   void check_socket_file() {
     file_timer_.start(kSocketFileCheckInterval, [this] { check_socket_file(); });
     const std::string path = address_.get_unix_path();
-    if (lstat(path.c_str(), &file_status_) == 0 || errno != ENOENT || file_status_.st_mode == 0) {
+    if (is_suspended_ || lstat(path.c_str(), &file_status_) == 0 || errno != ENOENT ||
+        file_status_.st_mode == 0) {
       return;
     }
     FileDescriptor descriptor = create_nonblocking_socket(address_);
@@ -146,9 +166,7 @@ class UringListener final : public Listener {
         fchmodat(AT_FDCWD, path.c_str(), file_status_.st_mode, AT_SYMLINK_NOFOLLOW) == 0;
     spdlog::warn("recreated the removed socket {}{}", path,
                  has_permissions ? "" : ", but only for its owner");
-    lifetime_.reset();
-    retry_timer_.cancel();
-    loop_.get_ring().cancel_operation(poll_operation_);
+    stop_accepting();
     shared_->descriptor = std::move(descriptor);
     is_inherited_ = false;
     wait_for_connection();
@@ -199,6 +217,7 @@ class UringListener final : public Listener {
   std::shared_ptr<SharedState> shared_;
   SocketAddress address_;
   bool is_inherited_;
+  bool is_suspended_ = false;
   uint64_t poll_operation_ = 0;
   bool has_logged_error_ = false;
   Timer retry_timer_;
@@ -268,6 +287,12 @@ Result<std::unique_ptr<Listener>> UringNetwork::listen(
                            socket->adopt_descriptor(std::move(descriptor), local);
                            on_accept(std::make_unique<UringConnection>(std::move(socket)));
                          });
+}
+
+std::unique_ptr<Connection> adopt_unix_connection(EventLoop& loop, FileDescriptor socket) {
+  auto adopted = std::make_shared<Socket>(dynamic_cast<UringEventLoop&>(loop), "of a predecessor");
+  adopted->adopt_descriptor(std::move(socket), {.storage = {.ss_family = AF_UNIX}});
+  return std::make_unique<UringConnection>(std::move(adopted));
 }
 
 Result<std::unique_ptr<Listener>> listen_for_sockets(UringEventLoop& loop,
