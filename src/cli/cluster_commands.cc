@@ -52,13 +52,23 @@ Result<> run_up(const CommandContext& context, const ClusterArguments& arguments
       });
 }
 
+void print_process(const CommandContext& context, const LocalCluster& cluster,
+                   const std::string& name, std::string_view state) {
+  const std::vector<ClusterProcess> processes = cluster.list_processes();
+  const ClusterProcess& process = *std::ranges::find(processes, name, &ClusterProcess::name);
+  context.is_json ? print_json(convert_process(process)) : fmt::print("{} {}.\n", name, state);
+}
+
 Result<> run_start(const CommandContext& context, const LocalCluster& cluster,
                    const std::string& name) {
-  return cluster.start_process(name).map([&] {
-    const std::vector<ClusterProcess> processes = cluster.list_processes();
-    const ClusterProcess& process = *std::ranges::find(processes, name, &ClusterProcess::name);
-    context.is_json ? print_json(convert_process(process)) : fmt::print("{} is running.\n", name);
-  });
+  return cluster.start_process(name).map(
+      [&] { print_process(context, cluster, name, "is running"); });
+}
+
+Result<> run_reload(const CommandContext& context, const LocalCluster& cluster,
+                    const std::string& name) {
+  return cluster.reload_gateway(name).map(
+      [&] { print_process(context, cluster, name, "was reloaded"); });
 }
 
 Result<> run_down(const CommandContext& context, const LocalCluster& cluster) {
@@ -87,14 +97,21 @@ void add_cluster_commands(CLI::App& app, CommandContext& context) {
       return run_start(context, cluster, arguments->process_name);
     });
   });
+  CLI::App& reload = context.add_command(
+      group, "reload", "Hand a gateway's clients over to this program", [=, &context] {
+        return open_cluster().and_then([&](const LocalCluster& cluster) {
+          return run_reload(context, cluster, arguments->process_name);
+        });
+      });
   CLI::App& down = context.add_command(group, "down", "Stop it and keep its data", [=, &context] {
     return open_cluster().and_then(std::bind_front(run_down, std::cref(context)));
   });
 
-  for (CLI::App* command : {&up, &list, &start, &down}) {
+  for (CLI::App* command : {&up, &list, &start, &reload, &down}) {
     command->add_option("DIR", arguments->directory, "The cluster's directory")->required();
   }
   start.add_option("NAME", arguments->process_name, "Such as node-0")->required();
+  reload.add_option("GATEWAY", arguments->process_name, "Such as gateway-0")->required();
   ClusterOptions& options = arguments->options;
   up.add_option("--nodes", options.node_count, "Default: 6");
   up.add_option("--nodes-per-host", options.nodes_per_host,

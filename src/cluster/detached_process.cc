@@ -108,6 +108,16 @@ Result<> DetachedProcess::spawn_process(const std::vector<std::string>& command,
 
 std::optional<DetachedProcess> DetachedProcess::find_process(
     const std::filesystem::path& pid_path) {
+  std::optional<DetachedProcess> process = open_pid_file(pid_path);
+  if (!process) {
+    process = open_pid_file(get_successor_path(pid_path));
+  }
+  // The successor's file can have been renamed meanwhile.
+  return process ? std::move(process) : open_pid_file(pid_path);
+}
+
+std::optional<DetachedProcess> DetachedProcess::open_pid_file(
+    const std::filesystem::path& pid_path) {
   const std::string identity = read_file(pid_path).value_or("");
   pid_t pid = 0;
   if (!absl::SimpleAtoi(identity.substr(0, identity.find('\n')), &pid)) {

@@ -32,8 +32,13 @@ class DetachedProcess {
   static Result<> spawn_process(const std::vector<std::string>& command,
                                 const std::filesystem::path& log_path,
                                 const std::filesystem::path& pid_path);
-  // Returns nothing if the process has exited. Waits for one that is exiting.
+  // Returns the process, or after its exit its successor, or nothing. Waits for one that is
+  // exiting.
   static std::optional<DetachedProcess> find_process(const std::filesystem::path& pid_path);
+  // The pid file of a process that is about to replace that of `pid_path`.
+  static std::filesystem::path get_successor_path(std::filesystem::path pid_path) {
+    return pid_path += ".successor";
+  }
 
   pid_t get_pid() const { return pid_; }
   void send_signal(int signal_number) const;
@@ -41,6 +46,7 @@ class DetachedProcess {
   bool wait_for_exit(Duration timeout) const;
 
  private:
+  static std::optional<DetachedProcess> open_pid_file(const std::filesystem::path& pid_path);
   DetachedProcess(pid_t pid, FileDescriptor pidfd) : pid_(pid), pidfd_(std::move(pidfd)) {}
 
   pid_t pid_;

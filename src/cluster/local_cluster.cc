@@ -20,6 +20,7 @@ namespace {
 
 constexpr Duration kTerminationTimeout = 10s;
 constexpr Duration kKillTimeout = 30s;
+constexpr Duration kReloadTimeout = 90s;  // The default of systemd.
 
 Result<std::filesystem::path> resolve_directory(const std::filesystem::path& directory) {
   std::error_code error;
@@ -182,6 +183,53 @@ Result<> stop_processes(const ClusterLayout& layout, const std::vector<ProcessId
   return {};
 }
 
+// Gives the main pid file to a successor whose predecessor has exited.
+void update_pid_file(const std::filesystem::path& pid_path) {
+  const std::filesystem::path successor_path = DetachedProcess::get_successor_path(pid_path);
+  const auto successor = DetachedProcess::find_process(successor_path);
+  const auto current = DetachedProcess::find_process(pid_path);
+  std::error_code ignored_error;
+  if (!successor) {
+    std::filesystem::remove(successor_path, ignored_error);
+  } else if (current && current->get_pid() == successor->get_pid()) {
+    std::filesystem::rename(successor_path, pid_path, ignored_error);
+  }
+}
+
+Result<> replace_gateway(const ClusterLayout& layout, ProcessId id) {
+  const std::filesystem::path pid_path = layout.get_pid_path(id);
+  const std::filesystem::path successor_path = DetachedProcess::get_successor_path(pid_path);
+  const std::filesystem::path log_path = layout.get_log_path(id);
+  update_pid_file(pid_path);
+  const auto predecessor = DetachedProcess::find_process(pid_path);
+  if (id.role != ProcessRole::kGateway || !predecessor) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} is not a running gateway", id.get_name());
+  }
+  if (DetachedProcess::find_process(successor_path)) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} is being reloaded", id.get_name());
+  }
+  return prepare_command(layout, id)
+      .and_then([&](std::vector<std::string> command) {
+        command.emplace_back("--take-over");
+        return DetachedProcess::spawn_process(command, log_path, successor_path);
+      })
+      .and_then([&]() -> Result<> {
+        const Instant deadline = std::chrono::steady_clock::now() + kReloadTimeout;
+        bool is_replaced = false;
+        while (!is_replaced && DetachedProcess::find_process(successor_path) &&
+               std::chrono::steady_clock::now() < deadline) {
+          is_replaced =
+              predecessor->wait_for_exit(10ms) && list_nbd_exports(layout.get_nbd_socket_path(id));
+        }
+        update_pid_file(pid_path);
+        if (!is_replaced) {
+          return make_error(ErrorCode::kUnavailable, "the reload of {} has failed; {} ends:\n{}",
+                            id.get_name(), log_path.string(), read_log_tail(log_path));
+        }
+        return {};
+      });
+}
+
 // Loads the layout, or creates and saves it if there is none.
 Result<ClusterLayout> prepare_layout(const std::filesystem::path& directory,
                                      const ClusterOptions& options, bool& is_created) {
@@ -280,6 +328,13 @@ Result<> LocalCluster::start_process(const std::string& name) const {
         return error;
       });
     });
+  });
+}
+
+Result<> LocalCluster::reload_gateway(const std::string& name) const {
+  return lock_cluster(layout_->get_directory()).and_then([&](const FileDescriptor& /*lock*/) {
+    return layout_->find_process(name).and_then(
+        [&](ProcessId id) { return replace_gateway(*layout_, id); });
   });
 }
 

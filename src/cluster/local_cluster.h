@@ -46,6 +46,8 @@ class LocalCluster {
 
   // Starts `name` unless it is running, and returns once it listens.
   Result<> start_process(const std::string& name) const;
+  // Has a new process take over the clients of the gateway `name`, and returns once it has.
+  Result<> reload_gateway(const std::string& name) const;
   // Fails if `name` is not running. For SIGKILL it returns once the process has exited. A node
   // with a device profile hangs its device on SIGUSR1 and resumes it on SIGUSR2.
   Result<> signal_process(const std::string& name, int signal_number) const;

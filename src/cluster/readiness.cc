@@ -27,18 +27,6 @@ constexpr uint64_t kMinFormatBytesPerSecond = 20 << 20;
 constexpr size_t kLogTailLineCount = 10;
 constexpr AdminTimeouts kProbeTimeouts = {.leader_timeout = 1500ms, .request_timeout = 10s};
 
-std::string read_log_tail(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  std::deque<std::string> lines;
-  for (std::string line; std::getline(file, line);) {
-    lines.push_back("  " + line);
-    if (lines.size() > kLogTailLineCount) {
-      lines.pop_front();
-    }
-  }
-  return absl::StrJoin(lines, "\n");
-}
-
 Result<> check_running(const ClusterLayout& layout, const std::vector<ProcessId>& ids) {
   for (const ProcessId id : ids) {
     if (!DetachedProcess::find_process(layout.get_pid_path(id))) {
@@ -164,6 +152,18 @@ void finalize_first_version(const ClusterLayout& layout) {
 }
 
 }  // namespace
+
+std::string read_log_tail(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  std::deque<std::string> lines;
+  for (std::string line; std::getline(file, line);) {
+    lines.push_back("  " + line);
+    if (lines.size() > kLogTailLineCount) {
+      lines.pop_front();
+    }
+  }
+  return absl::StrJoin(lines, "\n");
+}
 
 Result<> wait_until_listening(const ClusterLayout& layout, const std::vector<ProcessId>& ids) {
   const Duration timeout =

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <filesystem>
+#include <string>
 #include <vector>
 
 #include "cluster/cluster_layout.h"
 
 namespace steadydisk {
+
+std::string read_log_tail(const std::filesystem::path& path);
 
 // Both fail, with the end of its log, as soon as a process that they wait for has exited.
 

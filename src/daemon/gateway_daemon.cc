@@ -8,12 +8,15 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "daemon/service_manager.h"
 #include "daemon/vhost_user_service.h"
 #include "frontend/nbd/ledger/ledger_service.h"
 #include "frontend/nbd/server.h"
 #include "frontend/nbd/start_tls_network.h"
 #include "posix/descriptor.h"
 #include "posix/files.h"
+#include "reload/reload_socket.h"
+#include "reload/successor.h"
 #include "uring/atomic_state_file.h"
 #include "uring/name_cache.h"
 #include "uring/socket_address.h"
@@ -110,6 +113,54 @@ void restart_watchdog(Timer& timer) {
   timer.start(2 * StallDetector::kStallThreshold, [&timer] { restart_watchdog(timer); });
 }
 
+// Once a process has threads, each growth of its descriptor table blocks for an RCU grace period.
+void reserve_descriptor_table() {
+  constexpr long kDescriptorCount = 65536;
+  raise_descriptor_limit();
+  const FileDescriptor last(
+      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(kDescriptorCount, sysconf(_SC_OPEN_MAX)) - 1));
+}
+
+// What belongs to one gateway process at a time.
+struct ExclusiveResources {
+  FileDescriptor data_lock;
+  FileDescriptor reload_listener;  // Invalid if it cannot be created.
+  FileDescriptor nbd_listener;     // Only of a predecessor.
+  std::string client_file_path;
+};
+
+Result<ExclusiveResources> acquire_resources(const std::filesystem::path& data_directory,
+                                             const std::string& socket_path) {
+  return lock_data_directory(data_directory).map([&](FileDescriptor lock) {
+    auto listener = reload::listen_for_successors(data_directory);
+    if (!listener) {
+      spdlog::warn("this gateway cannot be reloaded: {}", listener.error().message);
+    }
+    return ExclusiveResources{.data_lock = std::move(lock),
+                              .reload_listener = std::move(listener).value_or(FileDescriptor()),
+                              .nbd_listener = FileDescriptor(),
+                              .client_file_path = get_client_file_path(socket_path)};
+  });
+}
+
+Result<ExclusiveResources> inherit_resources(reload::Successor& successor,
+                                             const std::string& socket_path) {
+  return successor.request_offer().and_then([&]() -> Result<ExclusiveResources> {
+    const reload::Offer& offer = successor.get_offer();
+    reload::DescriptorList& descriptors = successor.get_offered_descriptors();
+    ExclusiveResources resources{descriptors.take_descriptor(offer.data_lock_descriptor()),
+                                 descriptors.take_descriptor(offer.reload_listener_descriptor()),
+                                 descriptors.take_descriptor(offer.nbd_listener_descriptor()),
+                                 offer.client_file_path()};
+    if (offer.nbd_socket_path() != socket_path) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "changing nbd_socket from {} to {} requires a restart",
+                        offer.nbd_socket_path(), socket_path);
+    }
+    return resources;
+  });
+}
+
 }  // namespace
 
 // The offloaded work about equals what the main thread keeps. See journal/gateway-threads.md.
@@ -133,25 +184,49 @@ void GatewayDaemon::add_settings(SettingTable& table) {
   table.add_setting("network_threads", network_thread_count,
                     "Threads for the node connections of a busy gateway; default: one for each 4 "
                     "CPUs, at most 2");
+  table.add_setting(
+      "take_over", takes_over,
+      "Replace the running gateway of this data directory, and keep its clients connected");
+  table.add_setting("detach", detaches,
+                    "With take_over: continue in the background, and return once that is done");
   daemon.add_settings(table);
 }
 
 Result<> GatewayDaemon::run_daemon() {
+  if (!detaches) {
+    return run_gateway([](const Result<>&) {});
+  }
+  if (!takes_over) {
+    return make_error(ErrorCode::kInvalidArgument, "detach requires take_over");
+  }
+  return detach_process().and_then([this](std::optional<FileDescriptor> pipe) -> Result<> {
+    if (!pipe) {
+      return {};
+    }
+    const auto report_result = [&](const Result<>& result) {
+      report_detached_result(std::move(*pipe), result);
+    };
+    return run_gateway(report_result).or_else([&](const Error& error) {
+      report_result(tl::unexpected(error));
+    });
+  });
+}
+
+Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& on_taken_over) {
   const auto security = load_daemon_security(daemon.tls_directory, PeerRole::kGateway, gateway.name,
                                              gateway.manager_addresses);
-  const auto lock = security
-                        .and_then([&](const DaemonSecurity& loaded) {
-                          return check_tcp_listener(nbd_tcp_address, loaded);
-                        })
-                        .and_then([&] { return lock_data_directory(data_directory); });
-  if (!lock) {
-    return tl::unexpected(lock.error());
-  }
-  store_name_cache(data_directory / "addresses.cache");
-  const auto process = DaemonProcess::create(daemon, *security);
+  const auto process = security
+                           .and_then([&](const DaemonSecurity& loaded) {
+                             return check_tcp_listener(nbd_tcp_address, loaded);
+                           })
+                           .and_then([&] {
+                             reserve_descriptor_table();
+                             return DaemonProcess::create(daemon, *security);
+                           });
   if (!process) {
     return tl::unexpected(process.error());
   }
+  UringEventLoop& loop = (*process)->get_loop();
   if (nbd_socket.empty()) {
     nbd_socket = data_directory / "nbd.sock";
   }
@@ -170,34 +245,84 @@ Result<> GatewayDaemon::run_daemon() {
       !started) {
     return started;
   }
+  std::optional<reload::Successor> successor;
+  auto resources =
+      !takes_over
+          ? acquire_resources(data_directory, gateway.socket_path)
+          : reload::connect_to_predecessor(data_directory).and_then([&](FileDescriptor socket) {
+              return inherit_resources(successor.emplace(loop, std::move(socket)),
+                                       gateway.socket_path);
+            });
+  if (!resources) {
+    return tl::unexpected(resources.error());
+  }
+  gateway.predecessor_session_id = successor ? successor->get_offer().session_id() : 0;
+  store_name_cache(data_directory / "addresses.cache");
   const Runtime runtime = (*process)->get_runtime();
-  AtomicStateFile state_file((*process)->get_loop(), data_directory / "gateway.state");
-  AtomicStateFile client_file((*process)->get_loop(), get_client_file_path(gateway.socket_path),
+  AtomicStateFile state_file(loop, data_directory / "gateway.state");
+  AtomicStateFile client_file(loop, resources->client_file_path,
                               /*is_volatile=*/true);
   ledger_options.client_file = &client_file;
   LedgerService ledger(runtime, std::move(ledger_options));
   gateway.client_tracker = &ledger;
-  const VhostUserService vhost_user(vhost_user_directory, find_bound_path(nbd_socket));
+  VhostUserService vhost_user;
+  if (!successor) {
+    vhost_user.acquire_directory(vhost_user_directory, find_bound_path(nbd_socket));
+  } else if (Result<> inherited =
+                 vhost_user.inherit_directory(vhost_user_directory, successor->get_offer(),
+                                              successor->get_offered_descriptors());
+             !inherited) {
+    return inherited;
+  }
   gateway.vhost_user_directory = vhost_user.get_directory();
   const auto service =
       start_gateway(runtime, state_file, gateway, (*process)->make_fatal_error_handler());
   nbd::StartTlsNetwork start_tls_network((*process)->get_transport());
   std::optional<TlsNetwork> tcp_network;
-  const auto server =
-      NbdServer::start_server(runtime.loop, (*process)->get_transport(), *service,
-                              get_nbd_socket_address(nbd_socket), NbdLimits(), &ledger);
+  const auto server = NbdServer::start_server(
+      runtime.loop, (*process)->get_transport(), *service,
+      successor ? fmt::format("descriptor:{}", resources->nbd_listener.get())
+                : get_nbd_socket_address(nbd_socket),
+      NbdLimits(), &ledger);
   if (!server) {
     return tl::unexpected(server.error());
   }
   if (!nbd_tcp_address.empty()) {
-    tcp_network.emplace((*process)->get_loop(), start_tls_network, security->credential,
+    tcp_network.emplace(loop, start_tls_network, security->credential,
                         std::vector{PeerRole::kAdmin, PeerRole::kNbdClient});
     if (Result<> listening = (*server)->add_listener(*tcp_network, nbd_tcp_address); !listening) {
       return listening;
     }
   }
-  const auto vhost_user_server =
-      vhost_user.start_server((*process)->get_loop(), runtime.versions, *service);
+  const auto vhost_user_server = vhost_user.start_server(loop, runtime.versions, *service);
+
+  const auto get_participants = [&] {
+    reload::Participants participants{service->get_reload_core(), {server->get()}};
+    vhost_user.add_front_end(participants);
+    return participants;
+  };
+  const auto fill_offer = [&](reload::Offer& offer, reload::DescriptorList& descriptors) {
+    offer.set_data_lock_descriptor(descriptors.add_duplicate(resources->data_lock));
+    offer.set_nbd_socket_path(gateway.socket_path);
+    offer.set_client_file_path(resources->client_file_path);
+    vhost_user.fill_offer(offer, descriptors);
+  };
+  std::optional<reload::SuccessorAcceptor> acceptor;
+  const auto accept_successors = [&] {
+    if (resources->reload_listener.is_valid()) {
+      acceptor.emplace(
+          loop, data_directory, std::move(resources->reload_listener),
+          reload::SuccessorAcceptor::Handlers{get_participants, fill_offer, announce_main_process});
+    }
+  };
+  const auto finish_takeover = [&](const Result<>& result) {
+    result ? spdlog::info("reload: finished") : spdlog::error("reload: {}", result.error().message);
+    accept_successors();
+    on_taken_over(result);
+  };
+  successor ? successor->start_takeover(get_participants(),
+                                        {finish_takeover, (*process)->make_fatal_error_handler()})
+            : accept_successors();
   Timer watchdog(runtime.loop);
   restart_watchdog(watchdog);
   spdlog::info("starting gateway {} on {}", gateway.name, (*server)->get_address());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "daemon/daemon_process.h"
 #include "gateway/gateway.h"
 
@@ -14,11 +16,17 @@ struct GatewayDaemon {
   std::string nbd_tcp_address;
   std::filesystem::path vhost_user_directory;
   uint64_t network_thread_count = get_default_network_thread_count();
+  bool takes_over = false;
+  bool detaches = false;
   GatewayOptions gateway{.name = get_hostname(), .location = describe_process_location()};
 
   void add_settings(SettingTable& table);
   // Returns after SIGTERM or a fatal error.
   Result<> run_daemon();
+
+ private:
+  // `on_taken_over` reports the end of a reload in which this process is the successor.
+  Result<> run_gateway(const std::function<void(const Result<>&)>& on_taken_over);
 };
 
 }  // namespace steadydisk

@@ -7,11 +7,13 @@
 #include "catalog/record_text.h"
 #include "control/export_marks.h"
 #include "frontend/vhost_user/server.h"
+#include "reload/descriptor_list.h"
+#include "reload/reload.pb.h"
 
 namespace steadydisk {
 
-VhostUserService::VhostUserService(std::filesystem::path directory,
-                                   const std::filesystem::path& nbd_socket) {
+void VhostUserService::acquire_directory(std::filesystem::path directory,
+                                         const std::filesystem::path& nbd_socket) {
   if (directory.empty()) {
     // Two gateways must never share the directory, since each knows only its own former clients.
     directory = nbd_socket.filename() == "nbd.sock"
@@ -31,8 +33,34 @@ VhostUserService::VhostUserService(std::filesystem::path directory,
   lock_ = std::move(*lock);
 }
 
+Result<> VhostUserService::inherit_directory(const std::filesystem::path& directory,
+                                             const reload::Offer& offer,
+                                             reload::DescriptorList& descriptors) {
+  directory_ = offer.vhost_user_directory();
+  lock_ = descriptors.take_descriptor(offer.vhost_user_lock_descriptor());
+  if (!directory.empty() && std::filesystem::absolute(directory) != directory_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "changing vhost_user_directory from \"{}\" to \"{}\" requires a restart",
+                      directory_, directory.string());
+  }
+  return {};
+}
+
+void VhostUserService::fill_offer(reload::Offer& offer, reload::DescriptorList& descriptors) const {
+  if (lock_.is_valid()) {
+    offer.set_vhost_user_directory(directory_);
+    offer.set_vhost_user_lock_descriptor(descriptors.add_duplicate(lock_));
+  }
+}
+
+void VhostUserService::add_front_end(reload::Participants& participants) const {
+  if (front_end_ != nullptr) {
+    participants.front_ends.push_back(front_end_);
+  }
+}
+
 std::shared_ptr<void> VhostUserService::start_server(UringEventLoop& loop, VersionState& versions,
-                                                     VolumeDirectory& volumes) const {
+                                                     VolumeDirectory& volumes) {
   struct State {
     std::optional<vhost_user::Server> server;
     std::shared_ptr<void> version_subscription;

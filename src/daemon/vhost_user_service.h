@@ -6,6 +6,7 @@
 
 #include "base/version.h"
 #include "posix/descriptor.h"
+#include "reload/participants.h"
 #include "uring/uring_event_loop.h"
 #include "volume/volume.h"
 
@@ -16,17 +17,23 @@ class VhostUserService {
  public:
   // An empty `directory` selects one beside `nbd_socket`. If it is unusable, the service logs why
   // and does nothing, so that the NBD clients keep their gateway.
-  VhostUserService(std::filesystem::path directory, const std::filesystem::path& nbd_socket);
+  void acquire_directory(std::filesystem::path directory, const std::filesystem::path& nbd_socket);
+  // Replaces acquire_directory() in a reload. Fails if `directory` is set, and not the offer's.
+  Result<> inherit_directory(const std::filesystem::path& directory, const reload::Offer& offer,
+                             reload::DescriptorList& descriptors);
+  void fill_offer(reload::Offer& offer, reload::DescriptorList& descriptors) const;
+  void add_front_end(reload::Participants& participants) const;
 
   // Empty if it is unusable.
   const std::string& get_directory() const { return directory_; }
   // The result holds the sockets and their connections.
   [[nodiscard]] std::shared_ptr<void> start_server(UringEventLoop& loop, VersionState& versions,
-                                                   VolumeDirectory& volumes) const;
+                                                   VolumeDirectory& volumes);
 
  private:
   std::string directory_;
   FileDescriptor lock_;
+  reload::FrontEnd* front_end_ = nullptr;  // Once the server runs.
 };
 
 }  // namespace steadydisk

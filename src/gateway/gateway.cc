@@ -46,6 +46,7 @@ class ManagedGateway final : public Gateway {
     return attachment_publisher_.add_subscriber(std::move(on_change));
   }
   proto::GatewayStatistics get_statistics() const override { return metrics_.get_statistics(); }
+  reload::Core* get_reload_core() override { return controller_.get(); }
 
  private:
   void report_fatal_error(const Error& error) {
@@ -85,6 +86,9 @@ class ManagedGateway final : public Gateway {
     handlers.on_fatal_error = std::bind_front(&ManagedGateway::report_fatal_error, this);
     manager_.emplace(runtime_, options_.manager_addresses, std::move(identity),
                      std::move(handlers));
+    if (options_.predecessor_session_id == 0) {
+      manager_->start_session();
+    }
   }
 
   void join_cluster(ClusterId cluster_id, const proto::GatewayState& saved_state) {
@@ -121,7 +125,9 @@ class ManagedGateway final : public Gateway {
   StateFile& state_file_;
   GatewayOptions options_;
   Callback<const Error&> on_fatal_error_;
-  uint64_t session_id_ = runtime_.get_random("gateway").draw_bits() | 1;
+  uint64_t session_id_ = options_.predecessor_session_id != 0
+                             ? options_.predecessor_session_id
+                             : runtime_.get_random("gateway").draw_bits() | 1;
   GatewayMetrics metrics_{runtime_.loop};
   AttachmentPublisher attachment_publisher_{runtime_.loop};
   std::optional<GatewayManagerSession> manager_;   // Empty if the state file was refused.

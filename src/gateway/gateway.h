@@ -11,11 +11,16 @@
 #include "volume/volume.h"
 
 namespace steadydisk {
+namespace reload {
+class Core;
+}  // namespace reload
 
 // Serves the volumes and snapshots that the manager has attached to this gateway.
 class Gateway : public VolumeDirectory {
  public:
   virtual proto::GatewayStatistics get_statistics() const = 0;
+  // Null until the gateway has joined a cluster.
+  virtual reload::Core* get_reload_core() = 0;
 };
 
 // The exports in `state_file` can be opened at once, and work without a manager. `on_fatal_error`

@@ -31,7 +31,8 @@ def test_duplicate_does_not_replace_a_paused_gateway(process_cluster: ProcessClu
     cluster.wait_until_joined()
     client = create_disk(cluster, EXTENT_BYTES, NEW_BLOCK)
     cluster.signal_process("gateway-0", signal.SIGSTOP)
-    shutil.copytree(cluster.directory / "gateway-0", cluster.directory / "gateway-1")
+    shutil.copytree(cluster.directory / "gateway-0", cluster.directory / "gateway-1",
+                    ignore=shutil.ignore_patterns("*.sock"))
     settings = {}
     if setting == "no_manager":
         cluster.kill_processes("manager-0")

@@ -85,6 +85,9 @@ class Cluster:
     def start_process(self, name):
         run_steadydisk("cluster", "start", self.directory, name)
 
+    def reload_gateway(self, name: str = "gateway-0") -> None:
+        run_steadydisk("cluster", "reload", self.directory, name)
+
     def get_processes(self):
         """Returns the entries of `cluster list` by name."""
         output = run_steadydisk("cluster", "list", self.directory, "--json").stdout

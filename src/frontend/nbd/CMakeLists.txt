@@ -1,3 +1,2 @@
-add_component(nbd DEPENDS steadydisk_access steadydisk_volume
-              TEST_DEPENDS steadydisk_simio steadydisk_uring)
+add_component(nbd DEPENDS steadydisk_access steadydisk_reload TEST_DEPENDS steadydisk_simio)
 add_subdirectory(ledger)

@@ -30,6 +30,9 @@ class ClientRegistry {
   // with the same name. The result must not outlive `lease`.
   virtual Result<std::unique_ptr<ClientRegistration>> register_client(
       ExportLease& lease, const ClientAddress& address) = 0;
+  // For a connection that a predecessor has admitted.
+  virtual std::unique_ptr<ClientRegistration> adopt_client(ExportLease& lease,
+                                                           const ClientAddress& address) = 0;
   // Forgets the clients of the ended exports with `name`, and of a volume's snapshots.
   virtual void forget_clients(const std::string& name) = 0;
 };

@@ -19,7 +19,7 @@ namespace steadydisk::nbd {
 // What a client has negotiated.
 struct Export {
   std::string name;
-  std::unique_ptr<Volume> volume;
+  std::unique_ptr<Volume> volume;  // Null if it had ended before a reload.
   bool has_structured_replies = false;
   std::vector<std::string> contexts;  // The selected metadata contexts. Their ids count from 1.
   DeviceGeometry geometry;            // As announced. NBD cannot announce a resize.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <set>
@@ -10,6 +11,9 @@
 
 #include "base/rare_path.h"
 #include "frontend/nbd/session.h"
+#include "reload/descriptor_list.h"
+#include "reload/reload.pb.h"
+#include "uring/socket_transfer.h"
 #include "volume/memory_budget.h"
 
 namespace steadydisk {
@@ -31,21 +35,142 @@ class Server final : public NbdServer {
                  .registry = registry} {}
 
   Result<> add_listener(Network& network, const std::string& address) override {
-    return network
-        .listen(address,
-                [this](std::unique_ptr<Connection> connection) {
-                  accept_connection(std::move(connection));
-                })
-        .map([this](std::unique_ptr<Listener> listener) {
-          listeners_.push_back(std::move(listener));
-        });
+    Endpoint endpoint{&network, address};
+    return start_listening(endpoint).map([&] { endpoints_.push_back(std::move(endpoint)); });
   }
 
-  std::string get_address() const override { return listeners_.front()->get_address(); }
+  std::string get_address() const override { return endpoints_.front().listener->get_address(); }
   size_t get_connection_count() const override { return sessions_.size(); }
+
+  // A TCP listener is closed meanwhile, so that the successor can have another address.
+  void set_suspended(bool is_suspended) override {
+    get_unix_listener().set_suspended(is_suspended);
+    for (Endpoint& endpoint : std::span(endpoints_).subspan(1)) {
+      endpoint.listener.reset();
+      if (const Result<> result = is_suspended ? Result<>() : start_listening(endpoint); !result) {
+        spdlog::error("nbd: accepting no TCP clients until the next reload: {}",
+                      result.error().message);
+      }
+    }
+  }
+
+  bool are_listeners_idle() const override {
+    return std::ranges::none_of(sessions_,
+                                [](const auto& entry) { return entry.second.is_in_handshake(); });
+  }
+
+  Result<> export_listeners(reload::Offer& offer, reload::DescriptorList& descriptors) override {
+    std::erase_if(sessions_, [](const auto& entry) { return entry.second.is_in_handshake(); });
+    offer.set_nbd_listener_descriptor(descriptors.add_duplicate(get_unix_listener().get_socket()));
+    offer.set_is_nbd_listener_inherited(get_unix_listener().is_inherited());
+    return {};
+  }
+
+  // The server was started with the offer's socket.
+  void import_listeners(const reload::Offer& offer,
+                        reload::DescriptorList& /*descriptors*/) override {
+    get_unix_listener().set_inherited(offer.is_nbd_listener_inherited());
+  }
+
+  reload::VolumeIds drain_connections(const reload::VolumeIds& volume_ids) override {
+    reload::VolumeIds busy_ids;
+    for (auto& [id, session] : sessions_) {
+      const bool is_selected = volume_ids.contains(session.get_volume_id());
+      session.set_draining(is_selected);
+      if (is_selected && !session.is_drained()) {
+        busy_ids.insert(session.get_volume_id());
+      }
+    }
+    return busy_ids;
+  }
+
+  void export_connections(const reload::VolumeIds& volume_ids, reload::Transfer& transfer,
+                          reload::DescriptorList& descriptors) override {
+    std::vector<SessionId> removed_ids;
+    for (auto& [id, session] : sessions_) {
+      if (!volume_ids.contains(session.get_volume_id())) {
+        continue;
+      }
+      removed_ids.push_back(id);
+      if (!session.is_remote() && session.is_drained()) {
+        proto::reload::NbdConnection& state = *transfer.add_nbd_connections();
+        state.set_awaits_older_connections(has_unsubmitted_predecessor(id));
+        session.export_connection(state, descriptors);
+      }
+    }
+    for (const SessionId id : removed_ids) {
+      close_session(id);
+    }
+  }
+
+  bool import_connections(const reload::Transfer& transfer,
+                          reload::DescriptorList& descriptors) override {
+    bool has_imported_all = true;
+    for (const proto::reload::NbdConnection& state : transfer.nbd_connections()) {
+      if (const Result<> result = import_connection(state, descriptors); !result) {
+        spdlog::warn("nbd: closing a predecessor's connection: {}", result.error().message);
+        has_imported_all = false;
+      }
+    }
+    return has_imported_all;
+  }
 
  private:
   using SessionId = uint64_t;
+  struct Endpoint {
+    Network* network = nullptr;
+    std::string address;
+    std::unique_ptr<Listener> listener;
+  };
+
+  Result<> start_listening(Endpoint& endpoint) {
+    return endpoint.network
+        ->listen(endpoint.address,
+                 [this](std::unique_ptr<Connection> connection) {
+                   accept_connection(std::move(connection));
+                 })
+        .map([&](std::unique_ptr<Listener> listener) { endpoint.listener = std::move(listener); });
+  }
+
+  TransferableListener& get_unix_listener() {
+    return dynamic_cast<TransferableListener&>(*endpoints_.front().listener);
+  }
+
+  Session::Handlers make_handlers(SessionId id) {
+    return {.on_export_opened = [this, id] { register_writer(id); },
+            .is_mutation_allowed = [this, id] { return poll_predecessors(id); },
+            .on_first_mutation = [this, id] { close_older_remote_writers(id); },
+            .on_finished = [this, id] { close_session(id); }};
+  }
+
+  Result<> import_connection(const proto::reload::NbdConnection& state,
+                             reload::DescriptorList& descriptors) {
+    auto connection = adopt_unix_connection(context_.loop,
+                                            descriptors.take_descriptor(state.socket_descriptor()));
+    return reopen_export(context_, state, connection->get_client_address()).map([&](Export target) {
+      const SessionId id = next_session_id_++;
+      Session::Handlers handlers = make_handlers(id);
+      if (state.has_mutated()) {
+        handlers.on_first_mutation = nullptr;
+      }
+      sessions_.try_emplace(id, context_, std::move(connection), std::move(handlers),
+                            std::move(target), std::as_bytes(std::span(state.input())));
+      if (state.has_lease() && state.awaits_older_connections()) {
+        register_writer(id);
+      } else if (state.has_lease() && !state.is_read_only()) {
+        writers_.emplace(state.plain_name(), id);
+      }
+      sessions_.at(id).resume_input();
+    });
+  }
+
+  bool has_unsubmitted_predecessor(SessionId id) {
+    const auto entry = predecessors_.find(id);
+    return entry != predecessors_.end() && std::ranges::any_of(entry->second, [this](auto& input) {
+             const auto other = sessions_.find(input.first);
+             return other != sessions_.end() && !other->second.poll_input_submitted(input.second);
+           });
+  }
 
   void accept_connection(std::unique_ptr<Connection> connection) {
     if (sessions_.size() >= limits_.max_connection_count) {
@@ -55,12 +180,7 @@ class Server final : public NbdServer {
       return;
     }
     const SessionId id = next_session_id_++;
-    sessions_.try_emplace(
-        id, context_, std::move(connection),
-        Session::Handlers{.on_export_opened = [this, id] { register_writer(id); },
-                          .is_mutation_allowed = [this, id] { return poll_predecessors(id); },
-                          .on_first_mutation = [this, id] { close_older_remote_writers(id); },
-                          .on_finished = [this, id] { close_session(id); }});
+    sessions_.try_emplace(id, context_, std::move(connection), make_handlers(id));
   }
 
   // A client that reconnects resends its unanswered writes. The originals may still be executing,
@@ -165,7 +285,7 @@ class Server final : public NbdServer {
   std::map<SessionId, std::map<SessionId, Session::UnreadInput>> predecessors_;
   std::set<SessionId> waiting_ids_;
   Timer poll_timer_{context_.loop};
-  std::vector<std::unique_ptr<Listener>> listeners_;
+  std::vector<Endpoint> endpoints_;
 };
 
 }  // namespace

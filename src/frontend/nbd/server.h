@@ -9,13 +9,15 @@
 #include "frontend/nbd/nbd_limits.h"
 #include "io/event_loop.h"
 #include "io/network.h"
+#include "reload/participants.h"
 #include "volume/volume.h"
 
 namespace steadydisk {
 
 // Exports the volumes of a directory over the NBD protocol; docs/nbd.md describes the behavior.
 // Use it on the thread of `loop`. Destroying it closes the listeners and every connection.
-class NbdServer {
+// A reload requires the first listener to be a Unix socket of a UringNetwork.
+class NbdServer : public reload::FrontEnd {
  public:
   // `loop`, `network`, `directory` and `registry` must outlive the server. `address` is as in
   // Network.

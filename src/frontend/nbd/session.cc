@@ -9,6 +9,7 @@
 #include "base/rare_path.h"
 #include "frontend/nbd/block_status.h"
 #include "frontend/nbd/reply.h"
+#include "reload/lease_transfer.h"
 
 namespace steadydisk::nbd {
 namespace {
@@ -47,17 +48,32 @@ size_t get_charged_bytes(const Request& request, const Export& target) {
 
 }  // namespace
 
-Session::Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers)
+Session::Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers,
+                 Export target)
     : context_(context),
       connection_(std::move(connection)),
       handlers_(std::move(handlers)),
       account_(context.budget),
       handshake_timer_(context.loop),
-      linger_timer_(context.loop) {
+      linger_timer_(context.loop),
+      export_(std::move(target)) {
   account_.on_available = [this] { resume_input(); };
   connection_->start({.on_data = [this](std::span<const std::byte> bytes) { handle_data(bytes); },
                       .on_close = [this](const Error&) { handle_close(); },
                       .on_drain = [this] { handle_drain(); }});
+}
+
+Session::Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers,
+                 Export target, std::span<const std::byte> input)
+    : Session(context, std::move(connection), std::move(handlers), std::move(target)) {
+  start_transmission();
+  backlog_.assign(input.begin(), input.end());
+  is_blocked_ = true;
+  progress_time_ = input_time_ = context.loop.get_time();
+}
+
+Session::Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers)
+    : Session(context, std::move(connection), std::move(handlers), Export()) {
   handshake_ = std::make_unique<Handshake>(*connection_, context.directory, context.registry);
   handshake_timer_.start(context.limits.handshake_timeout, [this] {
     fail_connection(state_ == State::kClientSave
@@ -89,7 +105,8 @@ bool Session::is_stalled() const {
 }
 
 bool Session::is_socket_drained() const {
-  return !was_blocked_ && resume_time_ <= context_.loop.get_time() - kSocketDrainTime;
+  return !was_blocked_ && !is_draining_ &&
+         resume_time_ <= context_.loop.get_time() - kSocketDrainTime;
 }
 
 bool Session::has_partial_request() const {
@@ -171,7 +188,7 @@ bool Session::poll_input_submitted(UnreadInput& input) const {
 }
 
 bool Session::is_waiting_for_client() const {
-  return executing_count_ == 0 && (!is_blocked_ || state_ == State::kAdmission) &&
+  return executing_count_ == 0 && !is_draining_ && (!is_blocked_ || state_ == State::kAdmission) &&
          progress_time_ <= context_.loop.get_time() - context_.limits.memory.stall_timeout;
 }
 
@@ -242,7 +259,8 @@ void Session::update_pause() {
       (submitted_count_ > 0 || has_partial_request())) {
     resume_time_ = context_.loop.get_time();
   }
-  const bool should_pause = is_blocked_ || inspection_timer_.is_pending();
+  const bool should_pause =
+      is_blocked_ || inspection_timer_.is_pending() || (is_draining_ && is_paused_by_drain());
   if (std::exchange(is_paused_, should_pause) != should_pause) {
     connection_->set_receiving_paused(is_paused_);
   }
@@ -350,10 +368,15 @@ void Session::finish_handshake() {
     return;
   }
   export_ = handshake_->take_export();
-  account_.set_export_name(export_.name);
   handshake_.reset();
   handshake_timer_.cancel();
   handlers_.on_export_opened();
+  start_transmission();
+}
+
+void Session::start_transmission() {
+  account_.set_export_name(export_.name);
+  volume_id_ = reload::find_volume_id(export_.volume.get());
   expect_input(State::kRequestHeader, header_.data(), kRequestHeaderSize);
 }
 
@@ -397,6 +420,11 @@ void Session::execute_request() {
   // A completed write is already durable, so a flush and the FUA flag need no work.
   if (request_.command == Command::kFlush) {
     return queue_reply(encode_success(request_), 0);
+  }
+  if (!export_.volume) {
+    return queue_reply(encode_failure(request_, {Status::kIoError, "the export has ended"},
+                                      export_.has_structured_replies),
+                       get_charged_bytes(request_, export_));
   }
 
   if (handlers_.on_first_mutation && is_mutation(request_)) {

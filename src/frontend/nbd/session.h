@@ -17,7 +17,12 @@
 #include "frontend/nbd/request.h"
 #include "io/event_loop.h"
 #include "io/network.h"
+#include "reload/participants.h"
 #include "volume/memory_budget.h"
+
+namespace steadydisk::proto::reload {
+class NbdConnection;
+}  // namespace steadydisk::proto::reload
 
 namespace steadydisk::nbd {
 
@@ -44,6 +49,9 @@ class Session {
   };
 
   Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers);
+  // Continues a predecessor's connection, from resume_input() on.
+  Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers,
+          Export target, std::span<const std::byte> input);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
@@ -74,6 +82,15 @@ class Session {
   // May destroy the session.
   void resume_input();
 
+  // As in reload::FrontEnd.
+  bool is_in_handshake() const { return handshake_ != nullptr; }
+  uint64_t get_volume_id() const;
+  void set_draining(bool is_draining);
+  // True if it reads no input, and has sent the reply to every request that it has submitted.
+  bool is_drained() const;
+  // For a drained session on the Unix socket, which must then be destroyed.
+  void export_connection(proto::reload::NbdConnection& state, reload::DescriptorList& descriptors);
+
  private:
   // The step that runs when the expected input is complete.
   enum class State : uint8_t {
@@ -88,6 +105,10 @@ class Session {
     kFailed,
   };
 
+  // Starts to receive.
+  Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers,
+          Export target);
+
   // The event handlers. Each may destroy the session.
   void handle_data(std::span<const std::byte> bytes);
   void handle_close();
@@ -95,6 +116,7 @@ class Session {
   void finish_event();
 
   void update_pause();
+  bool is_paused_by_drain() const;
   void inspect_socket();
   void start_lingering();
   bool is_socket_drained() const;
@@ -110,6 +132,7 @@ class Session {
   void process_option_header();
   void process_option_payload();
   void finish_handshake();
+  void start_transmission();
   void process_request_header();
   void admit_request();
   void execute_request();
@@ -130,6 +153,7 @@ class Session {
   uint64_t inspection_count_ = 0;
   uint64_t inspected_end_count_ = 0;  // The last result of find_mutation_end_count().
   Export export_;
+  uint64_t volume_id_ = reload::kNoVolumeId;
 
   State state_ = State::kClientFlags;
   std::byte* destination_ = nullptr;
@@ -147,6 +171,7 @@ class Session {
 
   bool is_blocked_ = false;
   bool is_paused_ = false;
+  bool is_draining_ = false;
   bool was_blocked_ = false;  // At the end of the last event.
   bool is_closed_ = false;
   // The rest of the delivery during which input became blocked.
@@ -164,5 +189,10 @@ class Session {
   size_t unsent_charged_bytes_ = 0;
   Instant first_unsent_time_;
 };
+
+// Opens the export of a predecessor's connection.
+Result<Export> reopen_export(const Session::Context& context,
+                             const proto::reload::NbdConnection& state,
+                             const ClientAddress& address);
 
 }  // namespace steadydisk::nbd

@@ -44,6 +44,10 @@ void GatewayController::load_state(const proto::GatewayState& state) {
   // Otherwise only the groups decide, so that a successor's count is never below this process's.
   restart_count_ = state.version() == 1 ? state.restart_count() + 1 : 1;
   const bool has_state_file = state.cluster_id() != 0;
+  if (is_suspended_) {
+    admission_.skip_checks();
+    state_file_.suspend_saves(/*last_save_count=*/0);
+  }
   if (has_state_file) {
     update_directory(state.nodes());
     proto::AssignmentUpdate update;
@@ -52,6 +56,9 @@ void GatewayController::load_state(const proto::GatewayState& state) {
     exports_.apply_update(update);
     StateFile::Parts saved_parts;
     exports_.set_saved_grants(exports_.append_assignments(saved_parts));
+  }
+  if (is_suspended_) {
+    exports_.disown_volumes();
   }
   if (state.boot_id() == environment_.options.boot_id) {
     exports_.get_users().load_state(state, runtime_.loop.get_time());
@@ -182,7 +189,9 @@ void GatewayController::advance_state() {
                 [this](const auto& entry) { return answer_release_request(entry.second); });
   state_file_.advance_saves();
   heartbeats_.refresh_alarms();
-  clients_.advance_saves();
+  if (!is_suspended_) {
+    clients_.advance_saves();
+  }
   send_heartbeat();
 }
 
@@ -194,7 +203,9 @@ void GatewayController::run_periodic_tasks() {
          fmt::format("another process with the name '{}' has taken over this gateway's volumes",
                      environment_.options.name)});
   }
-  clients_.run_periodic_checks();
+  if (!is_suspended_) {
+    clients_.run_periodic_checks();
+  }
   forget_absent_users();
   heartbeats_.start_period();
   if (is_admitted() && !has_manager()) {

@@ -3,16 +3,18 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "gateway/control/gateway_options.h"
 #include "gateway/control/heartbeat_builder.h"
 #include "gateway/control/manager_session.h"
+#include "reload/participants.h"
 
 namespace steadydisk {
 
 // The control plane of a gateway that has joined a cluster. It applies the manager's messages to
 // the exports, and reports their state.
-class GatewayController {
+class GatewayController final : public reload::Core {
  public:
   // The referents outlive the controller.
   struct Environment {
@@ -39,6 +41,29 @@ class GatewayController {
   void run_periodic_tasks();
 
  private:
+  // controller_reload.cc defines these.
+  Result<> check_reload_possible() const override;
+  void suspend_control() override;
+  void resume_control() override;
+  Result<bool> poll_state_saved() const override;
+  void fill_offer(reload::Offer& offer) const override;
+  void fill_finish(reload::Finish& finish) override;
+  void apply_finish(const reload::Finish& finish) override;
+
+  std::vector<reload::VolumeIds> list_consistency_groups() const override {
+    return exports_.list_consistency_groups();
+  }
+  bool is_volume_drained(uint64_t id) const override { return exports_.is_volume_drained(id); }
+  void export_volumes(const reload::VolumeIds& volume_ids, reload::Transfer& transfer) override {
+    exports_.export_volumes(volume_ids, transfer);
+  }
+  bool are_groups_loaded() const override { return exports_.are_groups_loaded(); }
+  bool poll_nodes_connected() override { return nodes_.poll_nodes_connected(); }
+  void import_volumes(const reload::Transfer& transfer,
+                      absl::FunctionRef<void()> import_connections) override {
+    exports_.import_volumes(transfer, import_connections);
+  }
+
   proto::GatewayState make_state();
   void update_directory(const google::protobuf::RepeatedPtrField<proto::NodeAddress>& nodes);
   void apply_update(const proto::AssignmentUpdate& update);
@@ -63,6 +88,7 @@ class GatewayController {
                                 clients_, state_file_, nodes_, admission_}};
   uint64_t restart_count_ = 1;
   std::map<uint64_t, proto::ReleaseRequest> release_requests_;  // Unanswered, by volume_id.
+  bool is_suspended_ = environment_.options.predecessor_session_id != 0;
   bool is_advance_scheduled_ = false;
   std::shared_ptr<void> version_subscription_;
   Lifetime lifetime_;

@@ -19,6 +19,7 @@ struct GatewayOptions {
   std::string vhost_user_directory;  // For `volume show`. Empty if there are no such sockets.
   ClientTracker* client_tracker = nullptr;  // Optional. It must outlive the gateway.
   std::function<bool(uint32_t process_id)> is_process_running = [](uint32_t) { return true; };
+  uint64_t predecessor_session_id = 0;  // Nonzero for the successor of a reload.
 };
 
 }  // namespace steadydisk

@@ -65,8 +65,21 @@ void GatewayStateFile::mark_placements_changed() {
   }
 }
 
+void GatewayStateFile::suspend_saves(int last_save_count) {
+  remaining_save_count_ = last_save_count;
+  mark_changed();
+}
+
+void GatewayStateFile::resume_saves() {
+  remaining_save_count_.reset();
+  mark_changed();
+}
+
 void GatewayStateFile::advance_saves() {
-  if (is_changed_ && !is_saving() && !save_timer_.is_pending()) {
+  if (is_changed_ && !is_saving() && !save_timer_.is_pending() && remaining_save_count_ != 0) {
+    if (remaining_save_count_) {
+      --*remaining_save_count_;
+    }
     save_state();
   } else if (!is_changed_ && !is_saving()) {
     applied_revision_ = received_revision_;

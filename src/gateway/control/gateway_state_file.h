@@ -31,6 +31,10 @@ class GatewayStateFile {
   // Only the placements of groups have changed.
   void mark_placements_changed();
   void advance_saves();
+  // Only `last_save_count` more saves start before resume_saves().
+  void suspend_saves(int last_save_count);
+  void resume_saves();
+  bool has_finished_last_save() const { return remaining_save_count_ == 0 && !is_saving_; }
 
   // Revisions belong to one connection to a manager.
   void reset_revisions() { received_revision_ = saving_revision_ = applied_revision_ = 0; }
@@ -50,6 +54,7 @@ class GatewayStateFile {
   Handlers handlers_;
   bool is_changed_ = false;
   bool is_saving_ = false;
+  std::optional<int> remaining_save_count_;
   std::optional<Error> save_error_;
   int64_t size_bytes_ = 0;
   uint64_t received_revision_ = 0;

@@ -9,12 +9,25 @@ namespace steadydisk {
 GatewayManagerSession::GatewayManagerSession(Runtime runtime,
                                              const std::vector<std::string>& manager_addresses,
                                              proto::RegisterGateway identity, Handlers handlers)
-    : identity_(std::move(identity)),
-      handlers_(std::move(handlers)),
-      link_(
-          runtime, manager_addresses,
-          {.on_connect = [this] { send_registration(); },
-           .on_message = [this](const proto::FromManager& message) { handle_message(message); }}) {}
+    : runtime_(runtime),
+      manager_addresses_(manager_addresses),
+      identity_(std::move(identity)),
+      handlers_(std::move(handlers)) {}
+
+void GatewayManagerSession::start_session() {
+  if (!link_) {
+    link_.emplace(
+        runtime_, manager_addresses_,
+        ManagerLink::Handlers{
+            .on_connect = [this] { send_registration(); },
+            .on_message = [this](const proto::FromManager& message) { handle_message(message); }});
+  }
+}
+
+void GatewayManagerSession::stop_session() {
+  link_ = std::nullopt;
+  is_registered_ = false;
+}
 
 void GatewayManagerSession::send_registration() {
   is_registered_ = false;
@@ -22,7 +35,7 @@ void GatewayManagerSession::send_registration() {
   proto::ToManager message;
   proto::RegisterGateway& registration = *message.mutable_register_gateway() = identity_;
   handlers_.fill_registration(registration);
-  registration.set_accepts_group_changes(link_.get_version() >= 2);
+  registration.set_accepts_group_changes(link_->get_version() >= 2);
   const proto::GatewayInventory inventory = handlers_.collect_inventory(/*with_groups=*/false);
   registration.set_export_mark_sequence(inventory.export_marks().sequence());
   for (const proto::VolumeAssignment& assignment : inventory.volumes()) {
@@ -32,7 +45,7 @@ void GatewayManagerSession::send_registration() {
     version.set_snapshot_epoch(assignment.snapshot_epoch());
     version.set_limit_stamp_id(assignment.limit_stamp_id());
   }
-  link_.send(message);
+  link_->send(message);
 }
 
 void GatewayManagerSession::handle_message(const proto::FromManager& message) {
@@ -47,7 +60,7 @@ void GatewayManagerSession::handle_message(const proto::FromManager& message) {
   } else if (message.has_inventory_request()) {
     proto::ToManager reply;
     *reply.mutable_gateway_inventory() = handlers_.collect_inventory(/*with_groups=*/true);
-    link_.send(reply);
+    link_->send(reply);
   } else if (is_registered_) {
     handlers_.on_message(message);
   }

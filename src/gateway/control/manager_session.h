@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,17 +28,23 @@ class GatewayManagerSession {
                         proto::RegisterGateway identity, Handlers handlers);
 
   bool is_registered() const { return is_registered_; }
-  ManagerLink& get_link() { return link_; }
+  // A new session is stopped. Starting a started one does nothing.
+  void start_session();
+  void stop_session();
+  // The session must be started.
+  ManagerLink& get_link() { return *link_; }
 
  private:
   void send_registration();
   void handle_message(const proto::FromManager& message);
   void handle_refusal(const proto::Failure& failure);
 
+  Runtime runtime_;
+  std::vector<std::string> manager_addresses_;
   proto::RegisterGateway identity_;
   Handlers handlers_;
   bool is_registered_ = false;
-  ManagerLink link_;
+  std::optional<ManagerLink> link_;
 };
 
 }  // namespace steadydisk

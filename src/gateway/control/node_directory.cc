@@ -1,5 +1,6 @@
 #include "gateway/control/node_directory.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "discovery/discovery_link.h"
@@ -9,7 +10,12 @@ namespace steadydisk {
 GatewayNodeDirectory::GatewayNodeDirectory(GatewayContext& context, ExportTable& exports,
                                            Handlers handlers)
     : context_(context), exports_(exports), handlers_(std::move(handlers)) {
-  context_.pool.on_keepalive_reply = [this](NodeId id) { link_monitor_.record_reply(id); };
+  context_.pool.on_keepalive_reply = [this](NodeId id) {
+    link_monitor_.record_reply(id);
+    if (unanswered_node_ids_) {
+      unanswered_node_ids_->erase(id);
+    }
+  };
   context_.pool.on_echo = [this](uint64_t token) {
     if (link_probes_.record_echo(token)) {
       handlers_.on_probe_answer();
@@ -56,6 +62,19 @@ void GatewayNodeDirectory::start_probes(const proto::LinkProbeRequest& request) 
   for (const proto::LinkProbe& probe : request.probes()) {
     context_.pool.send_echo(probe.node_id(), link_probes_.start_probe(probe));
   }
+}
+
+bool GatewayNodeDirectory::poll_nodes_connected() {
+  if (!unanswered_node_ids_) {
+    unanswered_node_ids_.emplace();
+    for (const auto& [node_id, address] : addresses_) {
+      unanswered_node_ids_->insert(node_id);
+      context_.pool.send_keepalive(node_id);
+    }
+  }
+  return std::ranges::all_of(*unanswered_node_ids_, [this](NodeId id) {
+    return context_.pool.poll_health(id).is_suspect;
+  });
 }
 
 void GatewayNodeDirectory::search_for_awaited_groups(bool has_manager) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,9 @@ class GatewayNodeDirectory {
     *heartbeat.mutable_links() = link_monitor_.make_report();
   }
 
+  // True once each node that was in use at the first call has answered since, or is suspect.
+  bool poll_nodes_connected();
+
   // Call periodically.
   void search_for_awaited_groups(bool has_manager);
 
@@ -48,6 +52,7 @@ class GatewayNodeDirectory {
   ExportTable& exports_;
   Handlers handlers_;
   std::map<NodeId, std::string> addresses_;
+  std::optional<std::set<NodeId>> unanswered_node_ids_;
   std::optional<GroupSearch> group_search_;
   LinkMonitor link_monitor_{context_.pool.get_runtime().loop,
                             [this](NodeId id) { context_.pool.send_keepalive(id); }};

@@ -28,6 +28,8 @@ class StartupAdmission {
 
   // The check starts once a node is known.
   void handle_directory_update();
+  // For the successor of a reload, before any other call.
+  void skip_checks() { announcer_.emplace(runtime_, identity_, handlers_.list_node_addresses); }
   // True once this process may send fences.
   bool is_admitted() const { return announcer_.has_value(); }
   // Requires is_admitted().

@@ -22,6 +22,7 @@ namespace steadydisk {
 //                                     kRenewing -> kDisplaced
 //
 // kPreparingStandby can also change to kStandbyEnded, and the remaining states to kEnded.
+// A reload leads from kPreparing to kServing.
 class Attachment {
  public:
   enum class State : uint8_t {
@@ -65,6 +66,8 @@ class Attachment {
   void start_fence();
   void commit_fence();
   void start_serving() { change_state(State::kFenced, State::kServing); }
+  // For the successor of a reload, whose predecessor has fenced the groups.
+  void continue_serving() { change_state(State::kPreparing, State::kServing); }
   // A group has the attachment `newer`. Returns true, in kPreparing, if that is the fence of an
   // earlier process of this gateway with the assigned grant. Otherwise the attachment must end.
   bool try_adopt_grant(AttachmentEpoch newer);

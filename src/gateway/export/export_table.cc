@@ -364,7 +364,7 @@ void ExportTable::use_grant_if_ready(Entry& entry, uint64_t min_restart_count) {
   const proto::VolumeAssignment& header = entry.get_header();
   const auto saved = saved_grants_.numbers.find(header.volume_id());
   const auto namesake = saved_grants_.volume_ids.find(header.name());
-  if (!session.get_groups().is_complete() ||
+  if (!entry.is_owned || !session.get_groups().is_complete() ||
       (saved != saved_grants_.numbers.end() && saved->second < grant.number) ||
       (namesake != saved_grants_.volume_ids.end() && namesake->second != header.volume_id())) {
     return;

@@ -10,6 +10,7 @@
 #include "discovery/group_search.h"
 #include "gateway/export/client_tracker.h"
 #include "gateway/export/export_handle.h"
+#include "reload/participants.h"
 
 namespace steadydisk {
 
@@ -31,6 +32,7 @@ class ExportTable {
       on_attachment = [](const auto&...) {};
 
   const proto::ExportMarks& get_marks() const { return plain_names_.get_marks(); }
+  PlainNameTable& get_plain_names() { return plain_names_; }
   ExportUsers& get_users() { return users_; }
 
   // Returns false if only groups have changed.
@@ -64,6 +66,17 @@ class ExportTable {
   // Tells the exports of the group where it has moved.
   void adopt_location(const GroupLocation& location);
 
+  // As in reload::Core.
+  std::vector<reload::VolumeIds> list_consistency_groups() const;
+  bool is_volume_drained(uint64_t volume_id) const;
+  void export_volumes(const reload::VolumeIds& volume_ids, reload::Transfer& transfer);
+  bool are_groups_loaded() const;
+  void import_volumes(const reload::Transfer& transfer,
+                      absl::FunctionRef<void()> import_connections);
+  // No attachment opens between these two calls, unless it is imported.
+  void disown_volumes();
+  void acquire_volumes();
+
  private:
   struct Entry {
     explicit Entry(GatewayContext& context) : assignment(std::make_shared<Assignment>(context)) {}
@@ -79,6 +92,8 @@ class ExportTable {
     // Determines the token. Every client of `session` was admitted with this value.
     uint64_t handover_grant = 0;
     bool is_released = false;
+    // False while the other process of a reload may serve it. A predecessor then has no session.
+    bool is_owned = true;
     uint64_t snapshot_clock_id = 0;  // The consistency_group_id of the session's clock.
     std::map<SnapshotEpoch, std::weak_ptr<VolumeSession>> snapshot_sessions;
   };

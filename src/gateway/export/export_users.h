@@ -4,6 +4,7 @@
 #include <functional>
 #include <list>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/callback.h"
@@ -29,6 +30,10 @@ class ExportUsers {
   // The users of an earlier process that have yet to reconnect. Their exports may have ended.
   const std::vector<proto::ExportUser>& get_awaited_users() const { return awaited_users_; }
   void forget_absent_users(Instant now, const std::function<bool(uint32_t)>& is_process_running);
+  void retain_awaited_users(const std::set<ExportToken>& tokens) {
+    std::erase_if(awaited_users_,
+                  [&](const proto::ExportUser& user) { return !tokens.contains(user.token()); });
+  }
 
  private:
   std::list<proto::ExportUser> connected_users_;

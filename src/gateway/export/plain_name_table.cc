@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "reload/reload.pb.h"
+
 namespace steadydisk {
 
 // The state file's update has no revision.
@@ -22,7 +24,7 @@ void PlainNameTable::update_exports(uint64_t volume_id, const proto::VolumeAssig
     tokens_[volume_id].push_back(assigned.token);
     UsagePointer& usage = usages_[assigned.token];
     if (!usage) {
-      usage = std::make_shared<Usage>(Usage{.is_unclean = are_new_exports_inherited_});
+      usage = std::make_shared<Usage>(Usage{.is_inherited = are_new_exports_inherited_});
     }
     usage->has_export_ended = false;
   }
@@ -58,7 +60,7 @@ void PlainNameTable::bind_mark(const proto::ExportMark& mark) {
   std::vector<UsagePointer> usages;
   for (const ExportToken token : mark.tokens()) {
     const auto usage = usages_.find(token);
-    if (usage == usages_.end() || usage->second->is_unclean) {
+    if (usage == usages_.end() || usage->second->is_unclean || usage->second->is_inherited) {
       return;
     }
     usages.push_back(usage->second);
@@ -94,11 +96,53 @@ void PlainNameTable::remove_connection(Usage& usage, bool is_clean) {
 void PlainNameTable::report_clean_marks(proto::GatewayHeartbeat& heartbeat) const {
   for (const auto& [id, usages] : marked_usages_) {
     if (std::ranges::all_of(usages, [](const UsagePointer& usage) {
-          return usage->has_export_ended && usage->connection_count == 0 && !usage->is_unclean;
+          return usage->has_export_ended && !usage->has_possible_client();
         })) {
       heartbeat.add_clean_mark_ids(id);
     }
   }
+}
+
+void PlainNameTable::export_clean_names(reload::Finish& finish) const {
+  finish.set_are_marks_from_manager(are_marks_from_manager_);
+  for (const auto& [token, usage] : usages_) {
+    if (!usage->has_possible_client()) {
+      finish.add_clean_tokens(token);
+    }
+  }
+  for (const auto& [id, usages] : marked_usages_) {
+    if (std::ranges::none_of(usages, &Usage::has_possible_client)) {
+      finish.add_clean_mark_ids(id);
+    }
+  }
+}
+
+void PlainNameTable::import_clean_names(const reload::Finish& finish) {
+  are_marks_from_manager_ = finish.are_marks_from_manager();
+  for (const ExportToken token : finish.clean_tokens()) {
+    if (const auto usage = usages_.find(token); usage != usages_.end()) {
+      usage->second->is_inherited = false;
+    }
+  }
+  for (const proto::ExportMark& mark : marks_.marks()) {
+    if (std::ranges::count(finish.clean_mark_ids(), mark.id()) == 0) {
+      continue;
+    }
+    // An export that has ended can get no further client.
+    std::vector<UsagePointer>& usages = marked_usages_[mark.id()];
+    for (const ExportToken token : mark.tokens()) {
+      if (const auto usage = usages_.find(token); usage != usages_.end()) {
+        usages.push_back(usage->second);
+      }
+    }
+  }
+}
+
+void PlainNameTable::mark_all_unclean() {
+  for (const auto& [token, usage] : usages_) {
+    usage->is_unclean = true;
+  }
+  marked_usages_.clear();
 }
 
 }  // namespace steadydisk

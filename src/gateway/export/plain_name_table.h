@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "control/export_marks.h"
+#include "reload/participants.h"
 
 namespace steadydisk {
 
@@ -19,8 +20,11 @@ class PlainNameTable {
   // Of one export's plain name.
   struct Usage {
     size_t connection_count = 0;
-    bool is_unclean = false;  // A client may open the name again.
+    bool is_unclean = false;    // A client may open the name again.
+    bool is_inherited = false;  // Another process may have served it.
     bool has_export_ended = false;
+
+    bool has_possible_client() const { return connection_count > 0 || is_unclean || is_inherited; }
   };
   using UsagePointer = std::shared_ptr<Usage>;
 
@@ -44,13 +48,18 @@ class PlainNameTable {
   // Adds `clean_mark_ids`.
   void report_clean_marks(proto::GatewayHeartbeat& heartbeat) const;
 
+  // These two pass what this process has seen to the successor of a reload.
+  void export_clean_names(reload::Finish& finish) const;
+  void import_clean_names(const reload::Finish& finish);
+  void mark_all_unclean();
+
  private:
   void bind_mark(const proto::ExportMark& mark);
 
   uint64_t cluster_id_;
   proto::ExportMarks marks_;
   bool are_marks_from_manager_ = false;
-  bool are_new_exports_inherited_ = false;  // Another process may have served them.
+  bool are_new_exports_inherited_ = false;
   absl::flat_hash_map<ExportToken, UsagePointer> usages_;
   absl::flat_hash_map<uint64_t, std::vector<ExportToken>> tokens_;  // By volume_id.
   std::vector<ExportToken> ended_tokens_;                           // Of the current update.

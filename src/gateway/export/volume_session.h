@@ -10,6 +10,9 @@
 #include "gateway/export/request_queue.h"
 
 namespace steadydisk {
+namespace proto::reload {
+class Volume;
+}  // namespace proto::reload
 
 inline bool has_export_tokens(GatewayContext& context) {
   return context.pool.get_runtime().versions.get_cluster_version() >= kExportTokenVersion;
@@ -67,6 +70,12 @@ class VolumeSession final : public GroupClient::Owner {
   // For a session that has ended: the highest snapshot epoch of its groups. The first call asks
   // them, and `on_change` reports the answer.
   std::optional<SnapshotEpoch> poll_highest_epoch();
+
+  // True if its attachment has no transition to make, and no mutation is pending.
+  bool is_drained() const;
+  // For a reload. The session must end after the first, and be new for the second.
+  void export_state(proto::reload::Volume& state) const;
+  void import_state(const proto::reload::Volume& state);
 
   using Wait = RequestQueue::Wait;
   std::optional<Wait> find_oldest_wait() const;

@@ -58,6 +58,13 @@ class GroupClient final : private CommitStream::Observer {
   void query_snapshot_epoch(Callback<SnapshotEpoch> on_done);
   // Assigns the sequence number and the snapshot epoch. `on_done` must raise the snapshot clock.
   void commit_mutation(Mutation mutation, CommitStream::Completion on_done);
+  uint64_t get_last_sequence() const { return last_sequence_; }
+  // Replaces commit_fence(). Every mutation of `attachment` must have been acknowledged.
+  void continue_attachment(AttachmentEpoch attachment, uint64_t last_sequence) {
+    stream_.set_attachment(attachment);
+    fence_attachment_ = attachment;
+    last_sequence_ = last_sequence;
+  }
   // Makes sure that the group has a primary, and learns its committed membership.
   void request_barrier();
   // Drops the pending operations without calling back.

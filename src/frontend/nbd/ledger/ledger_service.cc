@@ -46,6 +46,11 @@ class LedgerRegistration final : public nbd::ClientRegistration {
     }
   }
   void record_client_end() override { has_client_ended_ = true; }
+  void record_adoption() {
+    for (const ClientLedger::RecordPointer& record : records_) {
+      ledger_.record_reconnection(*record);
+    }
+  }
 
  private:
   ClientLedger& ledger_;
@@ -108,6 +113,18 @@ Result<std::unique_ptr<nbd::ClientRegistration>> LedgerService::register_client(
     return tl::unexpected(std::move(ledger_result.error()));
   }
   return std::make_unique<LedgerRegistration>(ledger_, lease, clients);
+}
+
+// If the client has also lost a connection, its plain name is unclean, and gets a mark.
+std::unique_ptr<nbd::ClientRegistration> LedgerService::adopt_client(ExportLease& lease,
+                                                                     const ClientAddress& address) {
+  std::vector<proto::ExportClient> clients;
+  for (const ExportUse& use : lease.list_uses()) {
+    clients.push_back(make_client(use, address));
+  }
+  auto registration = std::make_unique<LedgerRegistration>(ledger_, lease, clients);
+  registration->record_adoption();
+  return registration;
 }
 
 void LedgerService::start_tracking(Owner owner, const proto::GatewayState* saved_state) {

@@ -20,6 +20,8 @@ class LedgerService final : public ClientTracker, public nbd::ClientRegistry {
 
   Result<std::unique_ptr<nbd::ClientRegistration>> register_client(
       ExportLease& lease, const ClientAddress& address) override;
+  std::unique_ptr<nbd::ClientRegistration> adopt_client(ExportLease& lease,
+                                                        const ClientAddress& address) override;
   void forget_clients(const std::string& name) override { ledger_.forget_ended_clients(name); }
 
   void start_tracking(Owner owner, const proto::GatewayState* saved_state) override;

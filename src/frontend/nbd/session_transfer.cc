@@ -1,0 +1,100 @@
+// The part of Session that moves its connection to another process.
+
+#include <string>
+#include <utility>
+
+#include "frontend/nbd/block_status.h"
+#include "frontend/nbd/session.h"
+#include "reload/descriptor_list.h"
+#include "reload/lease_transfer.h"
+#include "uring/socket_transfer.h"
+
+namespace steadydisk::nbd {
+namespace {
+
+// Copying more would stall the other connections, so such a payload is first received to its end.
+constexpr size_t kMaxCopiedPayloadBytes = 128 << 10;
+constexpr Duration kPayloadTimeout = 1s;
+
+}  // namespace
+
+uint64_t Session::get_volume_id() const {
+  return export_.volume && !export_.volume->has_ended() ? volume_id_ : reload::kNoVolumeId;
+}
+
+void Session::set_draining(bool is_draining) {
+  if (state_ != State::kDisconnecting &&
+      (std::exchange(is_draining_, is_draining) || is_draining)) {
+    resume_time_ = context_.loop.get_time();
+    update_pause();
+  }
+}
+
+// The payload of an invalid write is discarded, and so cannot be copied.
+bool Session::is_paused_by_drain() const {
+  return state_ != State::kRequestPayload ||
+         (!request_failure_ && (payload_.size() - missing_size_ <= kMaxCopiedPayloadBytes ||
+                                payload_start_time_ + kPayloadTimeout <= context_.loop.get_time()));
+}
+
+bool Session::is_drained() const {
+  if (!is_draining_ || executing_count_ > 0 || state_ == State::kDisconnecting ||
+      !is_paused_by_drain()) {
+    return false;
+  }
+  return is_remote() ? connection_->get_queued_bytes() == 0
+                     : dynamic_cast<TransferableConnection&>(*connection_).is_releasable();
+}
+
+void Session::export_connection(proto::reload::NbdConnection& state,
+                                reload::DescriptorList& descriptors) {
+  if (get_volume_id() != reload::kNoVolumeId) {
+    *state.mutable_lease() = reload::export_lease(*export_.volume);
+  }
+  state.set_plain_name(export_.name);
+  state.set_size_bytes(export_.geometry.size_bytes);
+  state.set_is_read_only(export_.geometry.is_read_only);
+  state.set_has_structured_replies(export_.has_structured_replies);
+  state.mutable_contexts()->Add(export_.contexts.begin(), export_.contexts.end());
+  state.set_has_mutated(!handlers_.on_first_mutation);
+
+  std::string& input = *state.mutable_input();
+  const auto append_input = [&](std::span<const std::byte> bytes, size_t missing_size) {
+    input.append(reinterpret_cast<const char*>(bytes.data()), bytes.size() - missing_size);
+  };
+  append_input(header_, state_ == State::kRequestHeader ? missing_size_ : 0);
+  if (state_ == State::kRequestPayload) {
+    append_input(payload_.get_bytes(), missing_size_);
+  }
+  append_input(std::span(backlog_).subspan(backlog_offset_), 0);
+  export_.registration.reset();  // The client has not ended, although its connection looks closed.
+  state.set_socket_descriptor(descriptors.add_descriptor(
+      dynamic_cast<TransferableConnection&>(*connection_).release_socket(input)));
+}
+
+Result<Export> reopen_export(const Session::Context& context,
+                             const proto::reload::NbdConnection& state,
+                             const ClientAddress& address) {
+  Export target{.name = state.plain_name(),
+                .has_structured_replies = state.has_structured_replies(),
+                .geometry = {state.size_bytes(), state.is_read_only()}};
+  target.contexts.assign(state.contexts().begin(), state.contexts().end());
+  if (!state.has_lease()) {
+    return target;
+  }
+  return context.directory.open_volume(state.lease().export_name())
+      .and_then([&](std::unique_ptr<Volume> volume) {
+        target.volume = std::move(volume);
+        select_contexts(target, target.contexts);
+        return reload::import_lease(state.lease(), *target.volume);
+      })
+      .map([&] {
+        target.volume->record_client_process(address.process_id);
+        if (context.registry != nullptr) {
+          target.registration = context.registry->adopt_client(*target.volume, address);
+        }
+        return std::move(target);
+      });
+}
+
+}  // namespace steadydisk::nbd

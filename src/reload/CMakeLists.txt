@@ -1,0 +1,2 @@
+add_component(reload DEPENDS steadydisk_uring steadydisk_volume)
+add_protobuf_sources(reload reload.proto)

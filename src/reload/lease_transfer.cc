@@ -1,0 +1,37 @@
+#include "reload/lease_transfer.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "reload/participants.h"
+
+namespace steadydisk::reload {
+
+uint64_t find_volume_id(const ExportLease* lease) {
+  const auto uses = lease != nullptr ? lease->list_uses() : std::vector<ExportUse>();
+  return uses.empty() ? kNoVolumeId : uses.front().volume_id;
+}
+
+proto::reload::Lease export_lease(ExportLease& lease) {
+  const std::vector<ExportUse> uses = lease.list_uses();
+  const ExportUse& own = uses.at(0);
+  proto::reload::Lease exported;
+  exported.set_export_name(own.has_plain_name ? own.plain_name
+                                              : append_export_token(own.plain_name, own.token));
+  for (const ExportUse& use : uses) {
+    exported.add_tokens(use.token);
+  }
+  lease.record_clean_end();
+  return exported;
+}
+
+Result<> import_lease(const proto::reload::Lease& exported, ExportLease& lease) {
+  if (!std::ranges::equal(lease.list_uses(), exported.tokens(), {}, &ExportUse::token)) {
+    return make_error(ErrorCode::kNotFound, "export={} or one of its bases has another token",
+                      exported.export_name());
+  }
+  lease.readmit_client();
+  return {};
+}
+
+}  // namespace steadydisk::reload

@@ -1,0 +1,253 @@
+#include "reload/predecessor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+namespace steadydisk::reload {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 1s;
+constexpr Duration kSaveTimeout = 5s;
+constexpr Duration kPollInterval = 1ms;
+constexpr Duration kDrainPollInterval = 25us;
+// The delay that a drain may add to a request. It is far below that of a late write.
+constexpr Duration kShortDrainTimeout = 2ms;
+constexpr size_t kShortDrainsPerUnit = 16;
+// Lets a unit catch up after a failed drain.
+constexpr Duration kDrainRetryDelay = 5ms;
+constexpr Duration kLastDrainTimeout = 5s;
+
+}  // namespace
+
+Predecessor::Predecessor(UringEventLoop& loop, FileDescriptor socket, Participants participants,
+                         Handlers handlers)
+    : loop_(loop),
+      participants_(std::move(participants)),
+      handlers_(std::move(handlers)),
+      channel_(loop, std::move(socket),
+               {.on_message = std::bind_front(&Predecessor::handle_message, this),
+                .on_timeout =
+                    [this] {
+                      kill_successor({ErrorCode::kUnavailable, "the successor was silent"});
+                    },
+                .on_error = std::bind_front(&Predecessor::kill_successor, this),
+                .on_close = [this] { resume_serving(); }}) {}
+
+void Predecessor::handle_message(const Message& message, DescriptorList& descriptors) {
+  if (state_ == State::kAwaitingHello && message.has_hello()) {
+    handle_hello(message.hello(), descriptors);
+  } else if (state_ == State::kAwaitingReady && message.has_ready()) {
+    state_ = State::kDraining;
+    start_drain();
+  } else {
+    kill_successor({ErrorCode::kInvalidArgument,
+                    fmt::format("the successor has sent the unexpected message_type={}",
+                                static_cast<int>(message.body_case()))});
+  }
+}
+
+void Predecessor::handle_hello(const proto::reload::Hello& hello, DescriptorList& descriptors) {
+  const uint32_t version = std::min(hello.max_version(), kMaxVersion);
+  if (version < std::max(hello.min_version(), kMinVersion)) {
+    return send_refusal(
+        {ErrorCode::kUnsupportedVersion,
+         fmt::format("it supports the reload versions {} to {}, and its successor {} to {}",
+                     kMinVersion, kMaxVersion, hello.min_version(), hello.max_version())});
+  }
+  if (getpid() == 1) {
+    return send_refusal(
+        {ErrorCode::kFailedPrecondition, "it has pid 1, so its exit would end its container"});
+  }
+  if (participants_.core == nullptr) {
+    return send_refusal({ErrorCode::kFailedPrecondition, "it has not joined a cluster yet"});
+  }
+  if (const Result<> possible = participants_.core->check_reload_possible(); !possible) {
+    return send_refusal(possible.error());
+  }
+  spdlog::info("reload: handing over to pid {}", hello.process_id());
+  state_ = State::kSuspending;
+  offer_message_.mutable_offer()->set_version(version);
+  successor_process_id_ = hello.process_id();
+  channel_.set_peer_process(descriptors.take_descriptor(hello.process_descriptor()));
+  participants_.set_front_ends_suspended(true);
+  wait_for_listeners(loop_.get_time() + kHandshakeTimeout);
+}
+
+// No client may open an export after the last save, since its unit may have moved by then.
+void Predecessor::wait_for_listeners(Instant deadline) {
+  if (!std::ranges::all_of(participants_.front_ends, &FrontEnd::are_listeners_idle) &&
+      loop_.get_time() < deadline) {
+    timer_.start(kPollInterval, [this, deadline] { wait_for_listeners(deadline); });
+    return;
+  }
+  for (FrontEnd* front_end : participants_.front_ends) {
+    if (const Result<> exported =
+            front_end->export_listeners(*offer_message_.mutable_offer(), offer_descriptors_);
+        !exported) {
+      return send_refusal(exported.error());
+    }
+  }
+  participants_.core->suspend_control();
+  wait_for_save(loop_.get_time() + kSaveTimeout);
+}
+
+void Predecessor::wait_for_save(Instant deadline) {
+  const Result<bool> is_saved = participants_.core->poll_state_saved();
+  if (!is_saved) {
+    return send_refusal(is_saved.error());
+  }
+  if (!*is_saved && loop_.get_time() >= deadline) {
+    return send_refusal(
+        {ErrorCode::kUnavailable,
+         fmt::format("it has not saved its state file within {} s", kSaveTimeout / 1s)});
+  }
+  if (!*is_saved) {
+    timer_.start(kPollInterval, [this, deadline] { wait_for_save(deadline); });
+    return;
+  }
+  std::ranges::move(participants_.core->list_consistency_groups(), std::back_inserter(units_));
+  remaining_attempt_count_ = kShortDrainsPerUnit * units_.size();
+  Offer& offer = *offer_message_.mutable_offer();
+  offer.set_process_descriptor(offer_descriptors_.add_descriptor(open_own_process()));
+  participants_.core->fill_offer(offer);
+  handlers_.fill_offer(offer, offer_descriptors_);
+  if (offer_descriptors_.is_incomplete) {
+    return send_refusal({ErrorCode::kUnavailable, "it has reached RLIMIT_NOFILE"});
+  }
+  state_ = State::kAwaitingReady;
+  channel_.send_message(offer_message_, std::move(offer_descriptors_));
+}
+
+void Predecessor::start_drain() {
+  if (units_.empty()) {
+    if (std::exchange(has_queued_last_unit_, true)) {
+      return send_finish();
+    }
+    // It is last, because any other connection's export can still end.
+    units_.push_back({kNoVolumeId});
+    remaining_attempt_count_ = 0;
+    is_draining_all_ = false;
+  }
+  if (remaining_attempt_count_ > 0) {
+    remaining_attempt_count_ =
+        std::min(remaining_attempt_count_, kShortDrainsPerUnit * units_.size()) - 1;
+    drain_deadline_ = loop_.get_time() + kShortDrainTimeout;
+  } else if (!std::exchange(is_draining_all_, true)) {
+    drain_deadline_ = loop_.get_time() + kLastDrainTimeout;
+  }
+  poll_drain();
+}
+
+void Predecessor::poll_drain() {
+  const auto end = is_draining_all_ ? units_.end() : units_.begin() + 1;
+  VolumeIds draining_ids;
+  std::for_each(units_.begin(), end,
+                [&](const VolumeIds& unit) { draining_ids.insert(unit.begin(), unit.end()); });
+  const VolumeIds busy_ids = drain_volumes(draining_ids);
+  auto unit = std::find_if(units_.begin(), end, [&](const VolumeIds& candidate) {
+    return std::ranges::none_of(candidate, [&](uint64_t id) { return busy_ids.contains(id); });
+  });
+  if (unit == end && loop_.get_time() < drain_deadline_) {
+    timer_.start(kDrainPollInterval, [this] { poll_drain(); });
+    return;
+  }
+  if (unit == end && !is_draining_all_) {
+    drain_volumes({});
+    std::rotate(units_.begin(), end, units_.end());
+    timer_.start(kDrainRetryDelay / units_.size(), [this] { start_drain(); });
+    return;
+  }
+  if (unit == end) {
+    unit = units_.begin();
+    spdlog::warn(
+        "reload: volume_ids={} have not drained within {} s, so their clients may have to "
+        "reconnect",
+        fmt::join(*unit, ","), kLastDrainTimeout / 1s);
+  }
+  send_transfer(*unit);
+  units_.erase(unit);
+}
+
+VolumeIds Predecessor::drain_volumes(const VolumeIds& volume_ids) {
+  VolumeIds busy_ids = volume_ids;
+  std::erase_if(busy_ids,
+                [this](uint64_t id) { return participants_.core->is_volume_drained(id); });
+  for (FrontEnd* front_end : participants_.front_ends) {
+    busy_ids.merge(front_end->drain_connections(volume_ids));
+  }
+  return busy_ids;
+}
+
+void Predecessor::send_transfer(const VolumeIds& unit) {
+  Message message;
+  DescriptorList descriptors;
+  for (FrontEnd* front_end : participants_.front_ends) {
+    front_end->export_connections(unit, *message.mutable_transfer(), descriptors);
+  }
+  participants_.core->export_volumes(unit, *message.mutable_transfer());
+  state_ = State::kAwaitingReady;
+  channel_.send_message(message, std::move(descriptors));
+}
+
+void Predecessor::send_finish() {
+  state_ = State::kFinishing;
+  handlers_.on_transferred(successor_process_id_);
+  Message message;
+  participants_.core->fill_finish(*message.mutable_finish());
+  channel_.send_message(message);
+  wait_until_sent();
+}
+
+void Predecessor::wait_until_sent() {
+  if (channel_.has_unsent_messages()) {
+    timer_.start(kPollInterval, [this] { wait_until_sent(); });
+    return;
+  }
+  state_ = State::kEnded;
+  handlers_.on_finished();
+}
+
+// The successor has received nothing, so it need not exit first.
+void Predecessor::send_refusal(const Error& error) {
+  Message message;
+  message.set_refusal(error.message);
+  channel_.send_message(message);
+  failure_ = error;
+  resume_serving();
+}
+
+void Predecessor::kill_successor(const Error& error) {
+  if (state_ >= State::kAwaitingExit) {
+    return;
+  }
+  if (state_ <= State::kSuspending) {
+    return send_refusal(error);
+  }
+  state_ = State::kAwaitingExit;
+  failure_ = error;
+  timer_.cancel();
+  drain_volumes({});
+  if (!channel_.kill_peer()) {
+    spdlog::error("reload: {}, and cannot be killed; end pid {}", error.message,
+                  successor_process_id_);
+  }
+}
+
+void Predecessor::resume_serving() {
+  const State state = std::exchange(state_, State::kEnded);
+  if (state == State::kEnded) {
+    return;
+  }
+  timer_.cancel();
+  if (state != State::kAwaitingHello) {
+    participants_.core->resume_control();
+    drain_volumes({});
+    participants_.set_front_ends_suspended(false);
+  }
+  handlers_.on_failed(failure_);
+}
+
+}  // namespace steadydisk::reload

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "reload/participants.h"
+#include "reload/peer_channel.h"
+
+namespace steadydisk::reload {
+
+// The running gateway's side of one reload.
+class Predecessor {
+ public:
+  // None may destroy the predecessor.
+  struct Handlers {
+    Callback<Offer&, DescriptorList&> fill_offer;
+    // The successor has every client. It is told so after this call.
+    Callback<uint32_t /*successor_process_id*/> on_transferred;
+    // The process must exit.
+    Callback<> on_finished;
+    // This process serves every volume again.
+    Callback<const Error&> on_failed;
+  };
+
+  Predecessor(UringEventLoop& loop, FileDescriptor socket, Participants participants,
+              Handlers handlers);
+
+ private:
+  enum class State : uint8_t {
+    kAwaitingHello,
+    kSuspending,
+    kAwaitingReady,
+    kDraining,
+    kFinishing,
+    kAwaitingExit,
+    kEnded
+  };
+
+  void handle_message(const Message& message, DescriptorList& descriptors);
+  void handle_hello(const proto::reload::Hello& hello, DescriptorList& descriptors);
+  void wait_for_listeners(Instant deadline);
+  void wait_for_save(Instant deadline);
+  void start_drain();
+  void poll_drain();
+  // Returns the volumes among `volume_ids` that have not drained.
+  VolumeIds drain_volumes(const VolumeIds& volume_ids);
+  void send_transfer(const VolumeIds& unit);
+  void send_finish();
+  void wait_until_sent();
+  void send_refusal(const Error& error);
+  void kill_successor(const Error& error);
+  void resume_serving();
+
+  UringEventLoop& loop_;
+  Participants participants_;
+  Handlers handlers_;
+  State state_ = State::kAwaitingHello;
+  uint32_t successor_process_id_ = 0;
+  Message offer_message_;
+  DescriptorList offer_descriptors_;
+  std::deque<VolumeIds> units_;  // That this process still owns, in the order of their attempts.
+  size_t remaining_attempt_count_ = 0;  // Of short drains.
+  bool is_draining_all_ = false;
+  bool has_queued_last_unit_ = false;
+  Instant drain_deadline_;
+  Error failure_{ErrorCode::kUnavailable, "the successor has exited"};
+  Timer timer_{loop_};
+  PeerChannel channel_;
+};
+
+}  // namespace steadydisk::reload
