@@ -26,6 +26,7 @@ void run_gray(Report& report, const BenchOptions& options);
 void run_large(Report& report, const BenchOptions& options);
 void run_export(Report& report, const BenchOptions& options);
 void run_restart(Report& report, const BenchOptions& options);
+void run_reload(Report& report, const BenchOptions& options);
 void run_pacing(Report& report, const BenchOptions& options);
 void run_rebuild(Report& report, const BenchOptions& options);
 void run_speed(Report& report, const BenchOptions& options);
@@ -39,7 +40,7 @@ struct Scenario {
   bool has_storm_fault;  // Whether is_victim_slow and pauses_second_node apply.
 };
 
-inline constexpr std::array<Scenario, 21> kScenarios = {{
+inline constexpr std::array<Scenario, 22> kScenarios = {{
     {"storm", "Lose a node, snapshot every disk and delete the older snapshots", run_storm, true},
     {"storm-disk", "The storm on the real disk, with 6 nodes", run_storm_disk, true},
     {"failover", "The longest write when a node dies, pauses or hangs", run_failover, false},
@@ -58,6 +59,7 @@ inline constexpr std::array<Scenario, 21> kScenarios = {{
     {"large", "The rebuild of groups of 1.5 GiB, beside two 64 TiB volumes", run_large, false},
     {"export", "Latency while four exports run at full speed", run_export, false},
     {"restart", "Latency while the nodes restart one after another", run_restart, false},
+    {"reload", "Latency while each gateway hands its clients to a new process", run_reload, false},
     {"pacing", "The rebuild rate while the load changes in steps", run_pacing, false},
     {"rebuild", "What pacing trades: rebuild time against latency", run_rebuild, false},
     {"speed", "Latency at queue depth 1, peak IOPS and CPU cost", run_speed, false},

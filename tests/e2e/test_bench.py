@@ -76,6 +76,7 @@ def assert_cluster_removed(directory):
     (["overload"], "node_dead", False),
     (["export"], "with_exports", True),
     (["restart"], "restarts", True),
+    (["reload"], "reloads", True),
     (["pacing"], "load_200", False),
     (["speed"], "one_disk", False),
     (["fleet"], "rebuild", True),

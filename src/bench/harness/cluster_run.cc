@@ -329,6 +329,12 @@ void ClusterRun::restart_node(const std::string& name) {
   }
 }
 
+void ClusterRun::reload_gateway(const std::string& name) {
+  if (!is_aborted()) {
+    check_result(cluster_->reload_gateway(name));
+  }
+}
+
 void ClusterRun::wait_for_redundancy(uint64_t down_node_count, Duration hold_time) {
   Instant start_time = get_time();
   StatusSample sample;

@@ -59,6 +59,7 @@ class ClusterRun : public LoadRun {
   // Sends SIGTERM, and waits for the exit.
   void stop_node(const std::string& name);
   void restart_node(const std::string& name);
+  void reload_gateway(const std::string& name);
   // Waits until no group is degraded and `down_node_count` nodes are down, throughout `hold_time`.
   // Aborts the run if that takes minutes.
   void wait_for_redundancy(uint64_t down_node_count, Duration hold_time = {});

@@ -8,8 +8,6 @@
 namespace steadydisk::bench {
 namespace {
 
-constexpr float kLateWriteMilliseconds = 10;
-
 std::span<const Sample> select_samples(std::span<const Sample> samples, Interval interval) {
   const auto first = std::ranges::lower_bound(samples, interval.start, {}, &Sample::intended_time);
   return {first,

@@ -37,6 +37,8 @@ struct StageSummary {
 };
 
 // Describes the requests whose intended time lies in an interval, whenever they completed.
+inline constexpr float kLateWriteMilliseconds = 10;
+
 struct PhaseSummary {
   std::string name;
   Interval interval;
