@@ -66,6 +66,10 @@ TEST(GoldenTest, Protobuf) {
   expect_equal_examples(golden, actual);
 }
 
+TEST(GoldenTest, ReloadVersion1) {
+  expect_equal_examples(read_golden_file("reload-1.txt"), make_reload_examples());
+}
+
 TEST(GoldenTest, RemovedProtobufFieldMustBeReserved) {
   google::protobuf::FileDescriptorProto file;
   ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(

@@ -10,6 +10,7 @@
 #include "discovery/discovery.pb.h"
 #include "formats/record_fixture.h"
 #include "gateway/export/gateway_state.pb.h"
+#include "reload/reload.pb.h"
 
 namespace steadydisk {
 
@@ -70,6 +71,15 @@ inline Examples make_protobuf_examples() {
     for (int index = 0; index < type->file()->message_type_count(); ++index) {
       add_message_examples(*type->file()->message_type(index), examples);
     }
+  }
+  return examples;
+}
+
+inline Examples make_reload_examples() {
+  Examples examples;
+  const google::protobuf::FileDescriptor& file = *proto::reload::Message::descriptor()->file();
+  for (int index = 0; index < file.message_type_count(); ++index) {
+    add_message_examples(*file.message_type(index), examples);
   }
   return examples;
 }
