@@ -120,6 +120,16 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} snapshot schedules are failing"}
+      - alert: SteadydiskBackupOverdue
+        expr: steadydisk_overdue_backups > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The newest backup of {{ $value }} volumes is overdue"}
+      - alert: SteadydiskBackupJobsFailing
+        expr: steadydisk_failing_jobs + steadydisk_paused_repositories > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Backups or prunes have been failing or paused for an hour"}
       - alert: SteadydiskCertificateExpiring
         expr: steadydisk_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

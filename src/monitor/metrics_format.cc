@@ -296,6 +296,24 @@ void add_gateway(const proto::GatewayInfo& gateway, MetricSet& metrics) {
   }
 }
 
+void add_backups(const proto::BackupStatus& status, MetricSet& metrics) {
+  for (const proto::VolumeBackup& backup : status.volumes()) {
+    metrics.add_value("volume_backup_timestamp_seconds",
+                      "When the snapshot of the newest backup was taken, or 0 without a backup.",
+                      backup.snapshot_unix_seconds(),
+                      {{"volume", backup.volume()}, {"repository", backup.repository()}});
+  }
+  metrics.add_value("overdue_backups", "Newest backups older than two intervals of their schedule.",
+                    std::ranges::count_if(status.volumes(), &proto::VolumeBackup::is_overdue));
+  metrics.add_value(
+      "paused_repositories", "Repositories whose pruning a catalog restore has paused.",
+      std::ranges::count_if(status.repositories(), &proto::Repository::is_pruning_paused));
+  metrics.add_value("workers", "Connected backup workers.", status.workers_size());
+  metrics.add_value("unfinished_jobs", "Waiting and running jobs.", status.unfinished_job_count());
+  metrics.add_value("failing_jobs", "Unfinished jobs with a failed attempt.",
+                    status.failing_job_count());
+}
+
 void add_late_writes(const proto::AdminReply& reply, MetricSet& metrics) {
   for (const proto::VolumeLateWriteCounts& volume : reply.late_write_counts()) {
     for (const proto::LateWriteCount& entry : volume.counts()) {
@@ -336,6 +354,7 @@ std::string format_metrics(const proto::AdminReply* reply,
                            metrics);
     }
     add_tenants(status, metrics);
+    add_backups(status.backups(), metrics);
     add_versions(status, metrics);
     add_control_hosts(status, metrics);
     for (const proto::NodeInfo& node : status.nodes()) {

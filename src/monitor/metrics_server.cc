@@ -65,6 +65,7 @@ void MetricsServer::handle_data(Scrape& scrape, std::span<const std::byte> bytes
     if (!std::exchange(is_status_requested_, true)) {
       proto::AdminRequest request;
       request.mutable_get_status()->set_with_late_write_counts(true);
+      request.mutable_get_status()->set_with_backups(true);
       client_.send_request(std::move(request), [this](const auto& reply) { handle_status(reply); });
     }
   }

@@ -152,6 +152,21 @@ def test_control_host_rules_fire_only_for_their_faults(tmp_path):
     run_program("promtool", "test", "rules", tmp_path / "test.yml")
 
 
+def test_overdue_backup_has_a_metric_and_an_alert(secure, tmp_path):
+    cluster = secure.cluster
+    secure.start_exporter()
+    evaluate_query = start_prometheus(secure)
+    cluster.run_command("volume", "create", "disk", "--size", MIB)
+    cluster.run_command("repository", "add", "offsite", f"file://{tmp_path}")
+    cluster.run_command("snapshot", "schedule", "set", "often", "--all", "--every", "1s",
+                        "--keep", 1, "--repository", "offsite")
+    wait_until(lambda: evaluate_query(
+        'steadydisk_volume_backup_timestamp_seconds{volume="disk",repository="offsite"} > 0'),
+        "the backup has a metric")
+    cluster.kill_processes("worker-0")
+    wait_until(lambda: evaluate_query('ALERTS{alertname="SteadydiskBackupOverdue"}'), "it alerts")
+
+
 def test_each_alert_has_a_runbook_entry():
     assert re.findall(r"alert: (\w+)", RULES) == re.findall(r"^## (\w+)", RUNBOOK, re.MULTILINE)
 
