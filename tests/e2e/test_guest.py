@@ -1,6 +1,7 @@
 """A Linux guest runs PostgreSQL under pgbench on ext4, on volumes."""
 
 import contextlib
+import shutil
 
 import pytest
 
@@ -100,6 +101,36 @@ def test_clone_of_a_snapshot_under_load_recovers(cluster, image, start_guest, tm
     clone_guest = start_guest(*clones)
     clone_guest.run_command("grep 'automatic recovery in progress' /tmp/postgres.log")
     assert lowest_count <= clone_guest.verify_database() <= highest_count
+
+
+def test_incremental_backup_under_load_recovers_in_a_new_cluster(
+        cluster, image, start_guest, tmp_path):
+    names = ["root", "wal"]
+    (tmp_path / "backups").mkdir()
+    repository_addition = ("repository", "add", "offsite", f"file://{tmp_path}/backups")
+    cluster.run_command(*repository_addition)
+    for name, path in zip(names, (image.root_disk, image.wal_disk)):
+        import_disk(cluster, path, name, "--consistency-group", "database")
+    guest = start_guest(*names)
+    guest.start_load()
+    for snapshot in ("full", "incremental"):
+        guest.wait_for_commits()
+        lowest_count = guest.count_commits()
+        cluster.run_command("snapshot", "create", "--all", snapshot)
+        highest_count = guest.count_commits() + 4  # Each client may have an invisible commit.
+        cluster.run_command("backup", "create", "--all", snapshot, "--repository", "offsite")
+    guest.assert_no_errors()
+    guest.close()
+    cluster.stop_cluster()
+    shutil.rmtree(cluster.directory)
+
+    cluster.start_cluster(capacity="384MiB")
+    cluster.run_command(*repository_addition)
+    cluster.run_command("backup", "restore", "--all", "incremental", "--repository", "offsite")
+    cluster.run_command("volume", "attach", *names, "--gateway", "gateway-0")
+    restored_guest = start_guest(*names)
+    restored_guest.run_command("grep 'automatic recovery in progress' /tmp/postgres.log")
+    assert lowest_count <= restored_guest.verify_database() <= highest_count
 
 
 def test_live_migration_after_an_aborted_one(cluster, image, start_guest):

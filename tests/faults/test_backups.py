@@ -1,0 +1,170 @@
+"""Backups to real S3 servers, through faults and the loss of their cluster."""
+
+import contextlib
+import shutil
+import time
+from typing import Any, Iterator
+
+import pytest
+
+from faults.checker import report_violations
+from faults.continuous import make_recorder
+from faults.injector import pause_processes
+from support.cluster import MIB, Cluster, assert_failure, run_program, run_steadydisk
+from support.s3 import SECRET_KEY, S3Server
+
+MANAGERS = ["manager-0", "manager-1"]
+BALLAST_BYTES = 8 * MIB
+
+
+@pytest.fixture
+def server(request: pytest.FixtureRequest, tmp_path: Any) -> Iterator[S3Server]:
+    with contextlib.ExitStack() as stack:
+        stack.callback(shutil.rmtree, tmp_path / "s3", ignore_errors=True)
+        yield S3Server(stack, request.param, tmp_path / "s3")
+
+
+def start_site(cluster: Cluster) -> Cluster:
+    run_steadydisk("cluster", "up", cluster.directory, "--nodes", 4, "--managers", len(MANAGERS),
+                   "--workers", 2, "--capacity", "512MiB", "--tls")
+    return cluster
+
+
+def start_jobs(cluster: Cluster, *arguments: object) -> int:
+    return int(cluster.query_json("backup", *arguments, "--repository", "s3", "--no-wait")["id"])
+
+
+def find_busy_worker(cluster: Cluster) -> str:
+    return str(cluster.query_json("backup", "jobs")[0]["worker"])
+
+
+def assert_no_secret(cluster: Cluster) -> None:
+    result = run_program("grep", "--recursive", "--files-with-matches", "--devices=skip",
+                         "--exclude=store.data", SECRET_KEY, cluster.directory)
+    assert result.stdout.split() == [str(cluster.directory / "repositories/s3.toml")]
+
+
+@pytest.mark.parametrize("server", ["minio", "seaweedfs"], indirect=True)
+def test_backups_through_faults_restore_the_recorded_history_at_another_site(
+        server, make_cluster, tmp_path):
+    source = start_site(make_cluster("source"))
+    assert_failure(server.add_repository(source, "s3", secret_key="wrong", check=False), "403")
+    server.add_repository(source, "s3", "--lock", "1d")
+    history_path = tmp_path / "history.jsonl"
+    recorder = make_recorder(source, history_path, seed=1)
+    # It is the first volume of each job, so the recorded volumes are read after each fault.
+    source.run_command("volume", "create", "ballast", "--size", BALLAST_BYTES,
+                       "--consistency-group", recorder.group)
+    source.run_command("volume", "attach", "ballast", "--gateway", "gateway-0")
+    snapshots = []
+
+    @contextlib.contextmanager
+    def interrupt_backup(name: str) -> Iterator[contextlib.ExitStack]:
+        """The body runs during an upload. What it adds to the stack lasts until the job's end."""
+        recorder.record_note(f"fault: {name}")
+        recorder.pinned_snapshots.add(name)
+        source.write_export("ballast", bytes([len(snapshots) + 1]) * BALLAST_BYTES)
+        recorder.wait_for_writes()
+        start = time.monotonic_ns()
+        source.run_command("snapshot", "create", "--consistency-group", recorder.group, name)
+        snapshots.append((name, start, time.monotonic_ns()))
+        with contextlib.ExitStack() as stack:
+            with server.relay.stall_after(BALLAST_BYTES // 2):
+                batch_id = start_jobs(source, "create", "--all", name)
+                server.relay.wait_until_stalled()
+                yield stack
+            source.run_command("backup", "wait", batch_id)
+        source.resume_cluster()
+
+    with recorder.record_load():
+        with interrupt_backup("killed-worker"):
+            source.kill_processes(find_busy_worker(source))
+        with interrupt_backup("killed-node"):
+            groups = source.query_json("volume", "show", recorder.volumes[0])["groups"]
+            source.kill_processes(groups[0]["primary"])
+        # It continues its upload after its successor has finished, and beside the next backup.
+        with interrupt_backup("paused-worker") as stack:
+            stack.enter_context(pause_processes(source, find_busy_worker(source)))
+        with interrupt_backup("killed-managers"):
+            source.kill_processes(*MANAGERS)
+            source.resume_cluster()
+            assert source.query_json("backup", "jobs")[0]["failure_count"] == 0
+        with interrupt_backup("killed-everything"):
+            source.kill_processes(*source.get_pids())
+            source.resume_cluster()
+    locked = source.run_command(
+        "backup", "prune", "ballast@killed-node", "--repository", "s3", check=False)
+    assert locked.returncode == 1 and "is locked" in locked.stderr
+    source.run_command("backup", "prune", "--keep", 1, "--repository", "s3")
+    source.kill_processes(*source.get_pids())
+    assert_no_secret(source)
+    source.stop_cluster()
+    shutil.rmtree(source.directory)
+
+    target = start_site(make_cluster("target"))
+    server.add_repository(target, "s3")
+    volumes = ["ballast", *recorder.volumes]
+    assert [(backup["volume"], backup["snapshot"], backup["is_incremental"])
+            for backup in target.query_json("backup", "list", "--repository", "s3")] == [
+        (volume, name, index > 0) for volume in volumes
+        for index, (name, _, _) in enumerate(snapshots)]
+    target.run_command("backup", "verify", *volumes, "--repository", "s3")
+    with server.relay.stall_after(BALLAST_BYTES * 3 // 4):
+        batch_id = start_jobs(target, "restore", "ballast@killed-worker", "interrupted")
+        server.relay.wait_until_stalled()
+        target.kill_processes(find_busy_worker(target), *MANAGERS, "node-0")
+        target.resume_cluster()
+    target.run_command("backup", "wait", batch_id)
+    target.run_command("volume", "attach", "interrupted", "--gateway", "gateway-0")
+    target.assert_contents("interrupted", b"\1" * BALLAST_BYTES)
+
+    # These are the only reads of the snapshots, so the checker applies P3 and P6 to the restores.
+    recorder.sockets["gateway-0"] = target.get_nbd_socket()
+    recorder.is_aborted = False
+    for index, (name, start, end) in enumerate(snapshots):
+        copies = [f"{volume}-{name}" for volume in volumes]
+        for batch_id in [start_jobs(target, "restore", f"{volume}@{name}", copy)
+                         for volume, copy in zip(volumes, copies)]:
+            target.run_command("backup", "wait", batch_id)
+        target.run_command("volume", "attach", *copies, "--gateway", "gateway-0")
+        target.assert_contents(copies[0], bytes([index + 1]) * BALLAST_BYTES)
+        recorder.volumes = copies[1:]
+        recorder.read_snapshot(name, start, end)
+    assert report_violations(history_path)
+
+
+@pytest.mark.parametrize("server", ["minio"], indirect=True)
+def test_prune_beside_a_transfer_and_an_unreachable_server(server, make_cluster):
+    cluster = make_cluster()
+    cluster.start_cluster()
+    server.add_repository(cluster, "s3")
+    cluster.create_attached_volume("disk", BALLAST_BYTES)
+    for name in "abc":
+        cluster.write_export("disk", name.encode() * BALLAST_BYTES)
+        cluster.run_command("snapshot", "create", f"disk@{name}")
+    cluster.run_command("backup", "wait", start_jobs(cluster, "create", "disk@a"))
+
+    with server.relay.stall_after(MIB):
+        batch_id = start_jobs(cluster, "restore", "disk@a", "copy")
+        server.relay.wait_until_stalled()
+        server.relay.remaining_bytes = float("inf")  # Only the restore stays stalled.
+        cluster.run_command("backup", "wait", start_jobs(cluster, "prune", "disk@a"))
+    result = cluster.run_command("backup", "wait", batch_id, check=False)
+    assert result.returncode == 1 and "has been pruned" in result.stderr
+    assert [volume["name"] for volume in cluster.query_json("volume", "list")] == ["disk"]
+
+    cluster.run_command("backup", "wait", start_jobs(cluster, "create", "disk@b"))
+    with server.relay.stall_after(MIB):
+        batch_ids = [start_jobs(cluster, "create", "disk@c")]
+        server.relay.wait_until_stalled()
+        batch_ids.append(start_jobs(cluster, "prune", "disk@b"))
+        server.process.kill()
+        server.process.wait()
+    server.start_server()
+    for batch_id in batch_ids:
+        cluster.run_command("backup", "wait", batch_id)
+    backup, = cluster.query_json("backup", "list", "disk", "--repository", "s3")
+    assert backup["snapshot"] == "c" and backup["is_incremental"]
+    cluster.run_command("backup", "wait", start_jobs(cluster, "restore", "disk@c", "copy"))
+    cluster.run_command("volume", "attach", "copy", "--gateway", "gateway-0")
+    cluster.assert_contents("copy", b"c" * BALLAST_BYTES)
