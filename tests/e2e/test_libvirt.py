@@ -106,6 +106,10 @@ def test_guest_survives_gateway_kills_a_node_death_and_disk_changes(fleet: Fleet
 
 def test_guest_migrates_three_times_after_a_cancelled_migration(fleet: Fleet) -> None:
     cluster, (source, destination), guest = fleet
+    cluster.create_attached_volume("extra", MIB)
+    cluster.run_command("volume", "join", "disk", "extra", "--consistency-group", "guest")
+    source.run_script(read_recipe("Add a disk"), VOLUME="extra", TARGET="vdb")
+    guest.run_command(f"until blockdev --getsize64 /dev/vdb | grep {MIB}; do sleep 0.1; done")
 
     def run_migration() -> str:
         source.run_script(read_recipe("Migrate a guest"), DESTINATION=destination.directory.name,
@@ -122,11 +126,16 @@ def test_guest_migrates_three_times_after_a_cancelled_migration(fleet: Fleet) ->
         assert migration.result() == "gateway-0"
     guest.wait_for_commits()
 
-    for _ in range(3):
+    for index in range(3):
         source.run_script("virsh migrate-setspeed guest 1000\n"
                           "virsh migrate-setmaxdowntime guest 2000")
         assert run_migration() == destination.directory.name
         source, destination = destination, source
         guest.connect_console()
         guest.wait_for_commits()
+        guest.run_command(f"yes {index} | dd of=/dev/vdb bs=1M count=1 iflag=fullblock conv=fsync")
+        export = cluster.query_json("volume", "show", "extra")["nbd_export"]
+        cluster.assert_contents(export, b"%d\n" % index * (MIB // 2), source.directory.name)
+    # The next boot would try to mount it.
+    source.run_script("virsh detach-disk guest vdb --persistent")
     assert_survives_power_loss(source, guest)
