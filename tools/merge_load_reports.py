@@ -1,13 +1,16 @@
 #!/usr/bin/env python3
-"""Sums the reports of `steadydisk bench load --json` that several hosts ran at the same time."""
+"""Sums the reports of `steadydisk bench load --json` or `bench verify --json` of several hosts."""
 
 import argparse
 import collections
 import dataclasses
 import json
+import lzma
 import sys
 from pathlib import Path
 from typing import Any
+
+LATE_WRITE_US = 10_000
 
 
 @dataclasses.dataclass
@@ -17,12 +20,18 @@ class Totals:
     read: collections.Counter[int] = dataclasses.field(default_factory=collections.Counter)
     late_disk_seconds: int = 0
     disk_seconds: int = 0
+    completed_count: int = 0
 
     def add_second(self, second: dict[str, Any], disk_count: int) -> None:
         self.write.update(dict(second["write"]))
         self.read.update(dict(second["read"]))
         self.late_disk_seconds += second["late_disk_count"]
         self.disk_seconds += disk_count
+        self.completed_count += second["completed_count"]
+
+    def compute_late_writes_per_million(self) -> float:
+        late_count = sum(count for bound, count in self.write.items() if bound > LATE_WRITE_US)
+        return 1e6 * late_count / max(1, self.write.total())
 
 
 def summarize_histogram(histogram: collections.Counter[int]) -> dict[str, float]:
@@ -45,15 +54,31 @@ def parse_phase(text: str) -> tuple[str, range]:
     return name, range(start, start + duration)
 
 
+def read_report(path: Path) -> Any:
+    contents = path.read_bytes()
+    return json.loads(lzma.decompress(contents) if path.suffix == ".xz" else contents)
+
+
+def summarize_statuses(statuses: list[dict[str, Any]], interval: range) -> dict[str, Any]:
+    increases: collections.Counter[str] = collections.Counter()
+    down_nodes = set()
+    for status in statuses:
+        if int(status["unix_seconds"]) in interval:
+            increases.update(status["increases"])
+            down_nodes.update(status["down_nodes"])
+    return {"down_nodes": sorted(down_nodes), **+increases}
+
+
 def merge_reports(paths: list[Path], phases: dict[str, range]) -> dict[str, Any]:
     totals = {name: Totals() for name in phases}
     failures = []
     verified_bytes = 0
     for path in paths:
-        report = json.loads(path.read_text())
+        report = read_report(path)
         failures += [f"{path}: {failure}" for failure in report["correctness"]["failures"]]
         verified_bytes += report["correctness"]["verified_bytes"]
-        seconds = {second["unix_seconds"]: second for second in report["details"]["seconds"]}
+        seconds = {second["unix_seconds"]: second
+                   for second in (report["details"]["seconds"] if phases else [])}
         for name, interval in phases.items():
             if any(time not in seconds for time in interval):
                 failures.append(f"{path}: the report does not cover the phase {name}")
@@ -67,6 +92,8 @@ def merge_reports(paths: list[Path], phases: dict[str, range]) -> dict[str, Any]
         "phases": {
             name: {
                 "iops": (total.write.total() + total.read.total()) / len(phases[name]),
+                "completed_iops": total.completed_count / len(phases[name]),
+                "late_writes_per_million": total.compute_late_writes_per_million(),
                 "write": summarize_histogram(total.write),
                 "read": summarize_histogram(total.read),
                 "late_disk_seconds_percent": 100 * total.late_disk_seconds / total.disk_seconds,
@@ -77,11 +104,18 @@ def merge_reports(paths: list[Path], phases: dict[str, range]) -> dict[str, Any]
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--phase", type=parse_phase, action="append", required=True,
+    parser.add_argument("--phase", type=parse_phase, action="append", default=[],
                         metavar="NAME=UNIX_SECONDS+SECONDS")
-    parser.add_argument("reports", type=Path, nargs="+")
+    parser.add_argument("--status", type=Path, metavar="FILE",
+                        help="the output of `fleet_host.py record-status`")
+    parser.add_argument("reports", type=Path, nargs="+", help="JSON, or JSON in a .xz file")
     arguments = parser.parse_args()
-    merged = merge_reports(arguments.reports, dict(arguments.phase))
+    phases = dict(arguments.phase)
+    merged = merge_reports(arguments.reports, phases)
+    if arguments.status:
+        statuses = [json.loads(line) for line in arguments.status.read_text().splitlines()]
+        for name, phase in merged["phases"].items():
+            phase["cluster"] = summarize_statuses(statuses, phases[name])
     print(json.dumps(merged, indent=2))
     return 1 if merged["failures"] else 0
 

@@ -8,7 +8,7 @@
 namespace steadydisk::bench {
 
 // The log, an eighth of the disk, must hold a write of 1 MiB.
-inline constexpr DiskOptions kDatabaseDiskOptions{
+inline const DiskOptions kDatabaseDiskOptions{
     .unit_bytes = kSectorBytes, .minimum_size_bytes = 8 << 20, .has_dedicated_thread = true};
 
 // Starts `traffic` and one scan on each of `disks`.

@@ -31,6 +31,14 @@ TrafficPattern make_traffic(const ExternalLoadOptions& options) {
                          .request_bytes = options.request_bytes};
 }
 
+DiskOptions make_disk_options(const ExternalLoadOptions& options) {
+  return {.unit_bytes = std::gcd(options.request_bytes, 4096U),
+          .minimum_size_bytes = options.request_bytes,
+          .maximum_size_bytes = options.maximum_size_bytes,
+          .write_log_directory = options.write_log_directory,
+          .snapshot_interval = options.snapshot_interval};
+}
+
 }  // namespace
 
 void run_external_load(Report& report, const ExternalLoadOptions& options) {
@@ -54,10 +62,8 @@ void run_external_load(Report& report, const ExternalLoadOptions& options) {
   LoadRun run(report, options.thread_count, options.seed);
   run.check_result(check_available_memory(estimate_memory_bytes(options)));
   const auto first_database = options.uris.end() - options.database_count;
-  const DiskRange disks = run.add_disks({options.uris.begin(), first_database},
-                                        {.unit_bytes = std::gcd(options.request_bytes, 4096U),
-                                         .minimum_size_bytes = options.request_bytes,
-                                         .maximum_size_bytes = options.maximum_size_bytes});
+  const DiskRange disks =
+      run.add_disks({options.uris.begin(), first_database}, make_disk_options(options));
   DiskOptions database_options = kDatabaseDiskOptions;
   database_options.maximum_size_bytes = options.maximum_size_bytes;
   const DiskRange databases =
@@ -76,7 +82,9 @@ void run_external_load(Report& report, const ExternalLoadOptions& options) {
   const Interval measured_interval{start_time, get_time()};
   run.stop_traffic();
   run.drain_traffic();
-  run.verify_disks({0, disks.count + databases.count}, "verifying disks");
+  if (options.write_log_directory.empty()) {
+    run.verify_disks({0, disks.count + databases.count}, "verifying disks");
+  }
   run.finish_run(disks);
   if (databases.count > 0) {
     std::vector<std::string> phase_names(options.phases.size());
@@ -85,6 +93,18 @@ void run_external_load(Report& report, const ExternalLoadOptions& options) {
   }
   report.details["seconds"] =
       encode_second_histograms(report, run.get_samples(), measured_interval, disks);
+}
+
+void run_external_verification(Report& report, const ExternalLoadOptions& options) {
+  report.setup = {{"disk_count", options.uris.size()}};
+  LoadRun run(report, options.thread_count, options.seed);
+  const DiskRange disks = run.connect_disks(options.uris, make_disk_options(options));
+  if (!run.get_generator().is_fully_written(disks)) {
+    run.abort_run(fmt::format("--write-log {} does not cover all {} exports",
+                              options.write_log_directory, disks.count));
+  }
+  run.verify_disks(disks, "verifying disks");
+  run.finish_run(disks);
 }
 
 }  // namespace steadydisk::bench

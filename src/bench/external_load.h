@@ -3,6 +3,7 @@
 #include <limits>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "bench/load/traffic.h"
@@ -27,9 +28,15 @@ struct ExternalLoadOptions {
   uint32_t database_count = 0;  // The last of `uris` get a database's traffic instead. Not all.
   uint32_t thread_count = 4;
   uint64_t seed = 1;
+  std::string write_log_directory;  // See DiskOptions. Empty for none.
+  std::optional<std::pair<WallTime, WallTime>> snapshot_interval;
 };
 
-// Overwrites existing NBD exports, runs the phases against them, and verifies them.
+// Overwrites existing NBD exports, runs the phases against them, and verifies them. With a
+// write_log_directory, it leaves that last scan to run_external_verification().
 void run_external_load(Report& report, const ExternalLoadOptions& options);
+
+// Reads the exports fully, and verifies them against the logs in write_log_directory.
+void run_external_verification(Report& report, const ExternalLoadOptions& options);
 
 }  // namespace steadydisk::bench

@@ -224,6 +224,14 @@ void add_traffic_options(CLI::App& command, bench::ExternalLoadOptions& options)
   command.add_option("--write-fraction", options.write_fraction, "Share of writes")
       ->check(make_range_validator(0, 1))
       ->capture_default_str();
+}
+
+// Returns the option --write-log.
+CLI::Option* add_disk_options(CLI::App& command, bench::ExternalLoadOptions& options) {
+  command
+      .add_option("--uri", options.uris,
+                  "NBD URIs or vhost-user://PATH of distinct exports, the busiest first")
+      ->required();
   command.add_option_function<std::string>(
       "--request-size",
       [&options](const std::string& text) {
@@ -237,6 +245,13 @@ void add_traffic_options(CLI::App& command, bench::ExternalLoadOptions& options)
       "Size of each request (default: 8KiB)");
   add_size_option(command, "--size", options.maximum_size_bytes,
                   "Use only this much of each export");
+  command.add_option("--threads", options.thread_count, "Threads of the load generator")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  return command
+      .add_option("--write-log", options.write_log_directory,
+                  "The directory that records the acknowledged writes across runs")
+      ->check(CLI::ExistingDirectory);
 }
 
 void add_load_command(CLI::App& parent, CommandContext& context,
@@ -249,24 +264,41 @@ void add_load_command(CLI::App& parent, CommandContext& context,
         });
       });
   bench::ExternalLoadOptions& options = arguments->load;
-  command
-      .add_option("--uri", options.uris,
-                  "NBD URIs or vhost-user://PATH of distinct exports, the busiest first")
-      ->required();
+  CLI::Option* write_log_option = add_disk_options(command, options);
   command.add_flag("--overwrite")
       ->description("Confirm that the exports' contents may be destroyed")
       ->disable_flag_override()
       ->required();
   add_timing_options(command, options);
   add_traffic_options(command, options);
-  command.add_option(
-      "--database-disks", options.database_count,
-      "Send the database scenario's traffic to this many of the last exports instead");
+  command
+      .add_option("--database-disks", options.database_count,
+                  "Send the database scenario's traffic to this many of the last exports instead")
+      ->excludes(write_log_option);
   command.add_option("--seed", options.seed, "Seed of arrivals and offsets")->capture_default_str();
-  command.add_option("--threads", options.thread_count, "Threads of the load generator")
-      ->check(CLI::Range(1, 256))
-      ->capture_default_str();
   add_plot_option(command, *arguments);
+}
+
+void add_verify_command(CLI::App& parent, CommandContext& context,
+                        const std::shared_ptr<BenchArguments>& arguments) {
+  CLI::App& command = context.add_command(
+      parent, "verify", "Verify exports against the --write-log of earlier loads",
+      [&context, arguments] {
+        return run_benchmark(context, *arguments, "verify", [&](bench::Report& report) {
+          bench::run_external_verification(report, arguments->load);
+        });
+      });
+  bench::ExternalLoadOptions& options = arguments->load;
+  add_disk_options(command, options)->required();
+  command
+      .add_option_function<std::pair<double, double>>(
+          "--snapshot-interval",
+          [&options](const std::pair<double, double>& unix_seconds) {
+            options.snapshot_interval.emplace(bench::from_seconds(unix_seconds.first),
+                                              bench::from_seconds(unix_seconds.second));
+          },
+          "The exports are snapshots that were requested and acknowledged at these Unix times")
+      ->check(make_range_validator(0, 9e9));
 }
 
 }  // namespace
@@ -277,6 +309,7 @@ void add_bench_commands(CLI::App& group, CommandContext& context) {
     add_scenario_command(group, context, arguments, scenario);
   }
   add_load_command(group, context, arguments);
+  add_verify_command(group, context, arguments);
 }
 
 }  // namespace steadydisk

@@ -35,15 +35,22 @@ void LoadRun::set_progress_suffix(std::function<std::string()> get_suffix) {
   get_progress_suffix_ = std::move(get_suffix);
 }
 
-DiskRange LoadRun::add_disks(const std::vector<std::string>& uris, const DiskOptions& options) {
+DiskRange LoadRun::connect_disks(const std::vector<std::string>& uris, const DiskOptions& options) {
   DiskRange disks{.first_index = generator_.get_disk_count()};
-  begin_step(fmt::format("writing {} disks", uris.size()));
   while (disks.count < uris.size() && !is_aborted_ &&
          check_result(generator_.add_disk(uris[disks.count], options))) {
     ++disks.count;
   }
   scan_request_bytes_ = std::min<uint64_t>(scan_request_bytes_, options.stripes.used_bytes);
-  scan_disks(disks, 1);
+  return disks;
+}
+
+DiskRange LoadRun::add_disks(const std::vector<std::string>& uris, const DiskOptions& options) {
+  begin_step(fmt::format("writing {} disks", uris.size()));
+  const DiskRange disks = connect_disks(uris, options);
+  if (!generator_.is_fully_written(disks)) {
+    scan_disks(disks, 1);
+  }
   return disks;
 }
 

@@ -38,7 +38,8 @@ class LoadRun {
   // `get_suffix` extends the progress line.
   void set_progress_suffix(std::function<std::string()> get_suffix);
 
-  // Connects the exports and writes them fully.
+  DiskRange connect_disks(const std::vector<std::string>& uris, const DiskOptions& options);
+  // Connects the exports and writes them fully, unless their write logs show that they are.
   DiskRange add_disks(const std::vector<std::string>& uris, const DiskOptions& options);
   // Reads and verifies the disks fully.
   void verify_disks(DiskRange disks, const std::string& step_name);

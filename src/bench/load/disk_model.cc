@@ -26,6 +26,12 @@ void store_word(std::byte* data, size_t index, uint64_t word) {
   std::memcpy(data + index * kWordBytes, &word, kWordBytes);
 }
 
+void raise_floors(std::span<Version> floors, uint32_t unit_bytes, const WriteLog::Record& write) {
+  for (Version& floor : floors.subspan(write.offset / unit_bytes, write.size_bytes / unit_bytes)) {
+    floor = std::max(floor, write.version);
+  }
+}
+
 }  // namespace
 
 DiskModel::DiskModel(uint64_t disk_key, uint64_t size_bytes, uint32_t unit_bytes,
@@ -35,6 +41,17 @@ DiskModel::DiskModel(uint64_t disk_key, uint64_t size_bytes, uint32_t unit_bytes
       stripes_(stripes),
       floors_(size_bytes / unit_bytes) {}
 
+DiskModel::DiskModel(std::unique_ptr<WriteLog> log, DiskStripes stripes)
+    : DiskModel(log->get_header().disk_key, log->get_header().size_bytes,
+                log->get_header().unit_bytes, stripes) {
+  log_ = std::move(log);
+  last_concurrent_versions_.resize(log_->get_header().last_issued_version + 1, kUnacknowledged);
+  for (const WriteLog::Record& write : log_->get_records()) {
+    last_concurrent_versions_[write.version] = write.last_issued_version;
+    raise_floors(floors_, unit_bytes_, write);
+  }
+}
+
 uint64_t DiskModel::get_unit_key(uint64_t unit, Version version) const {
   return generate_word(generate_word(disk_key_, unit), version);
 }
@@ -42,6 +59,9 @@ uint64_t DiskModel::get_unit_key(uint64_t unit, Version version) const {
 Version DiskModel::begin_write(uint64_t offset, std::span<std::byte> data) {
   last_concurrent_versions_.push_back(kUnacknowledged);
   const Version version = get_last_version();
+  if (log_) {
+    log_->record_issue(version);
+  }
   const size_t word_count = unit_bytes_ / kWordBytes;
   for (size_t position = 0; position < data.size(); position += unit_bytes_) {
     const uint64_t key = get_unit_key((offset + position) / unit_bytes_, version);
@@ -55,11 +75,31 @@ Version DiskModel::begin_write(uint64_t offset, std::span<std::byte> data) {
 }
 
 void DiskModel::acknowledge_write(Version version, uint64_t offset, uint64_t size_bytes) {
-  last_concurrent_versions_[version] = get_last_version();
-  for (Version& floor :
-       std::span(floors_).subspan(offset / unit_bytes_, size_bytes / unit_bytes_)) {
-    floor = std::max(floor, version);
+  WriteLog::Record write{.version = version,
+                         .last_issued_version = get_last_version(),
+                         .offset = offset,
+                         .size_bytes = size_bytes};
+  last_concurrent_versions_[version] = write.last_issued_version;
+  raise_floors(floors_, unit_bytes_, write);
+  if (log_) {
+    write.acknowledgement_time = std::chrono::system_clock::now();
+    log_->append_record(write);
   }
+}
+
+VersionBounds DiskModel::compute_snapshot_bounds(WallTime request_time,
+                                                 WallTime acknowledgement_time) const {
+  VersionBounds bounds{.ceiling = get_last_version()};
+  bounds.floors.resize(floors_.size());
+  for (const WriteLog::Record& write : log_->get_records()) {
+    if (write.acknowledgement_time < request_time) {
+      raise_floors(bounds.floors, unit_bytes_, write);
+    } else if (write.acknowledgement_time > acknowledgement_time) {
+      bounds.ceiling = write.last_issued_version;
+      break;
+    }
+  }
+  return bounds;
 }
 
 VersionBounds DiskModel::capture_bounds(uint64_t offset, uint64_t size_bytes) const {

@@ -7,15 +7,14 @@
 #include <cstdint>
 #include <deque>
 #include <limits>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "base/result.h"
+#include "bench/load/write_log.h"
 
 namespace steadydisk::bench {
-
-// Numbers one disk's writes in the order of issue, from 1.
-using Version = uint32_t;
 
 // Limits the versions that a read, or a snapshot, may contain.
 struct VersionBounds {
@@ -48,10 +47,13 @@ struct DiskStripes {
 class DiskModel {
  public:
   DiskModel(uint64_t disk_key, uint64_t size_bytes, uint32_t unit_bytes, DiskStripes stripes = {});
+  // Continues after the writes in `log`, and appends further ones to it.
+  DiskModel(std::unique_ptr<WriteLog> log, DiskStripes stripes);
 
   const DiskStripes& get_stripes() const { return stripes_; }
   uint64_t get_size_bytes() const { return floors_.size() * unit_bytes_; }
   Version get_last_version() const { return last_concurrent_versions_.size() - 1; }
+  bool is_fully_written() const { return std::ranges::count(floors_, 0) == 0; }
 
   // Fills `data`. A write that is never acknowledged may take effect at any later time.
   Version begin_write(uint64_t offset, std::span<std::byte> data);
@@ -59,6 +61,8 @@ class DiskModel {
 
   // Call it before the read or the snapshot request is sent.
   VersionBounds capture_bounds(uint64_t offset, uint64_t size_bytes) const;
+  // For a snapshot that was requested and acknowledged at these times. The model must have a log.
+  VersionBounds compute_snapshot_bounds(WallTime request_time, WallTime acknowledgement_time) const;
   // Fails with kCorruption and describes the first unit that is corrupt, stale or too new.
   Result<> verify_data(uint64_t offset, std::span<const std::byte> data,
                        const VersionBounds& bounds) const;
@@ -73,6 +77,7 @@ class DiskModel {
   std::vector<Version> floors_;
   // By version: the last version that was issued before its acknowledgement.
   std::deque<Version> last_concurrent_versions_{0};
+  std::unique_ptr<WriteLog> log_;  // May be null.
 };
 
 }  // namespace steadydisk::bench

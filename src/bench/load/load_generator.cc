@@ -28,13 +28,36 @@ Result<uint32_t> LoadGenerator::add_disk(const std::string& uri, const DiskOptio
     return make_error(ErrorCode::kInvalidArgument, "uri={} has size_bytes={}, expected at least {}",
                       uri, size_bytes, options.minimum_size_bytes);
   }
+  std::shared_ptr<DiskModel> model;
+  std::optional<VersionBounds> snapshot_bounds;
+  const uint64_t disk_key = data_random_.draw_bits();
+  if (options.write_log_directory.empty()) {
+    model = std::make_shared<DiskModel>(disk_key, size_bytes, options.unit_bytes, options.stripes);
+  } else {
+    auto log = WriteLog::open_file(
+        options.write_log_directory / fmt::format("disk-{}", get_disk_count()),
+        {.disk_key = disk_key, .size_bytes = size_bytes, .unit_bytes = options.unit_bytes});
+    if (!log) {
+      return tl::unexpected(log.error());
+    }
+    model = std::make_shared<DiskModel>(std::move(*log), options.stripes);
+    if (const auto& interval = options.snapshot_interval) {
+      snapshot_bounds = model->compute_snapshot_bounds(interval->first, interval->second);
+    }
+  }
   Worker& worker = options.has_dedicated_thread
                        ? *workers_.emplace_back(std::make_unique<Worker>())
                        : *workers_[get_disk_count() % shared_worker_count_];
-  return assign_disk(worker, std::move(*transport),
-                     std::make_shared<DiskModel>(data_random_.draw_bits(), size_bytes,
-                                                 options.unit_bytes, options.stripes),
-                     {});
+  return assign_disk(worker, std::move(*transport), std::move(model), std::move(snapshot_bounds));
+}
+
+bool LoadGenerator::is_fully_written(DiskRange range) {
+  for (uint32_t position = 0; position < range.count; ++position) {
+    if (!get_model(range.first_index + position)->is_fully_written()) {
+      return false;
+    }
+  }
+  return true;
 }
 
 VersionBounds LoadGenerator::begin_snapshot(uint32_t disk_index) {

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/random.h"
@@ -19,6 +22,10 @@ struct DiskOptions {
   // For bulk traffic, whose data generation would delay the requests of other disks.
   bool has_dedicated_thread = false;
   DiskStripes stripes;
+  // If set, disk N has the WriteLog "disk-N" in it, and continues after the writes in that log.
+  std::filesystem::path write_log_directory;
+  // If set, the export is a snapshot of the logged disk, requested and acknowledged at these times.
+  std::optional<std::pair<WallTime, WallTime>> snapshot_interval;
 };
 
 struct LoadResult {
@@ -36,6 +43,8 @@ class LoadGenerator {
   uint32_t get_disk_count() const { return disk_workers_.size(); }
   // Returns the disk's index, which counts from zero. Write the whole disk before reading it.
   Result<uint32_t> add_disk(const std::string& uri, const DiskOptions& options);
+  // No traffic may be running.
+  bool is_fully_written(DiskRange range);
 
   // Call the first before requesting a snapshot of the disk, and the second once it has been
   // acknowledged. Reads of the added snapshot are verified against `bounds`.

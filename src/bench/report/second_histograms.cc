@@ -24,6 +24,12 @@ nlohmann::ordered_json encode_second_histograms(const Report& report,
                                                 DiskRange disks) {
   const Duration unix_offset =
       report.start_wall_time.time_since_epoch() - report.start_time.time_since_epoch();
+  std::map<std::chrono::seconds, uint64_t> completed_counts;
+  for (const Sample& sample : samples) {
+    const Instant end_time = sample.intended_time + from_seconds(sample.latency_ms / 1e3);
+    ++completed_counts[std::chrono::floor<std::chrono::seconds>(end_time.time_since_epoch() +
+                                                                unix_offset)];
+  }
   auto seconds = nlohmann::ordered_json::array();
   auto unix_time =
       std::chrono::ceil<std::chrono::seconds>(interval.start.time_since_epoch() + unix_offset);
@@ -40,6 +46,7 @@ nlohmann::ordered_json encode_second_histograms(const Report& report,
     seconds.push_back(
         {{"unix_seconds", unix_time.count()},
          {"late_disk_count", writes.empty() ? 0 : std::lround(late_percent * disks.count / 100)},
+         {"completed_count", completed_counts[unix_time]},
          {"write", writes},
          {"read", reads}});
   }

@@ -1,0 +1,9 @@
+# Release 0.3.0 on separate hosts
+
+## Questions
+
+Each was written before its cluster started.
+
+1. **What rate does a rebuild sustain for minutes, on real disks and under the full load of a host?** On one machine
+   the nodes share a disk, and a rebuild on tmpfs ends within 15 s, before checkpoints and journal reuse matter. Six
+   storage hosts with 15 GB each answer it.
