@@ -76,7 +76,7 @@ def print_uris(arguments: argparse.Namespace) -> None:
 def summarize_status(status: dict[str, Any], previous_counters: dict[tuple[str, str], int]
                      ) -> dict[str, Any]:
     """`increases` sums the daemons' counters since `previous_counters`, which it updates."""
-    counters = {}
+    counters: dict[tuple[str, str], int] = {}
     for node in status["nodes"]:
         if node["statistics"]:
             counters |= {(node["name"], name): node["statistics"][name] for name in NODE_COUNTERS}
