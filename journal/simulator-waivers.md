@@ -22,5 +22,6 @@ arrives, and cannot be changed. That is a known issue, with its own test.
 | --- | --- | --- | --- |
 | 31000393 | A complete copy was dropped beside two others. | Its replacement was created, completed and powered off within 10 ms, between two updates of `CopyTracker`. | A voter that the tracker has never seen counts as complete when its node restarts, as it already did after a crash. |
 | 31001631 | Two replicas differ. | One block of a doubtful write was lost. One member retained the previous versions of both of its blocks, as it must. No read can return those. | The checker omitted that of the lost block only, and only if intact. It now omits those of the whole write. |
+| 31013137 | The same. | The store retains by index, so it also kept a replaced block of the previous write that lay outside the doubtful one. | The checker omits each version with a previous index that has been replaced, and that no snapshot holds. |
 
 With `racks` and `shared_hosts`, one host has two rack labels. `status` reports that, so that cause may accompany an expected loss.

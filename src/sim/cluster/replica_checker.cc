@@ -18,18 +18,41 @@ std::string format_replica(const ReplicaSummary& replica) {
                      replica.versions.size());
 }
 
-// A member that has stored its own substitute for a doubtful write retains the previous versions of
-// all its blocks for as long as one is lost. `other` has those contents in its substitute instead.
-// Returns the other versions: the intact and the lost ones.
+// The index of the next listed version of the block of `version`.
+std::optional<LogIndex> find_successor(const ReplicaSummary& replica, const BlockVersion& version) {
+  std::optional<LogIndex> index;
+  for (const auto* versions : {&replica.versions, &replica.lost_versions}) {
+    for (const BlockVersion& other : *versions) {
+      if (other.blocks.first == version.blocks.first && other.index > version.index) {
+        index = std::min(index.value_or(other.index), other.index);
+      }
+    }
+  }
+  return index;
+}
+
+bool is_previous_index(const GroupHead& head, LogIndex doubtful_index, LogIndex index) {
+  return std::ranges::any_of(head.doubtful_writes, [&](const DoubtfulWrite& write) {
+    return write.position.index == doubtful_index &&
+           std::ranges::count(write.doubt.previous_indexes, index) > 0;
+  });
+}
+
+// While a block of a doubtful write is lost, a member with its own substitute for that write
+// retains every replaced version that has a previous index. `other` has the previous contents in
+// its substitute instead. Returns the remaining versions: the intact and the lost ones.
 std::array<std::vector<BlockVersion>, 2> list_shared_versions(const ReplicaSummary& replica,
                                                               const GroupHead& other) {
   const auto is_retained_for_doubt = [&](const BlockVersion& version) {
-    const BlockNumber block = version.blocks.first;
     return std::ranges::any_of(replica.lost_versions, [&](const BlockVersion& lost) {
-      return replica.state.head.find_previous_index(lost.index, block) == version.index &&
-             !other.find_previous_index(lost.index, block) &&
+      if (!is_previous_index(replica.state.head, lost.index, version.index) ||
+          is_previous_index(other, lost.index, version.index)) {
+        return false;
+      }
+      const std::optional<LogIndex> successor = find_successor(replica, version);
+      return successor >= lost.index &&
              std::ranges::none_of(replica.state.snapshots, [&](const SnapshotCut& cut) {
-               return cut.index >= version.index && cut.index < lost.index;
+               return cut.index >= version.index && cut.index < successor;
              });
     });
   };
