@@ -68,7 +68,7 @@ std::shared_ptr<void> VhostUserService::start_server(UringEventLoop& loop, Versi
   auto state = std::make_shared<State>();
   const auto start_if_supported = [this, &loop, &versions, &volumes, server = &state->server] {
     if (!*server && !directory_.empty() && versions.get_cluster_version() >= kExportTokenVersion) {
-      server->emplace(loop, volumes, directory_);
+      front_end_ = &server->emplace(loop, volumes, directory_);
     }
   };
   state->version_subscription = versions.subscribe_to_rise(start_if_supported);

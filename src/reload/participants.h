@@ -80,6 +80,15 @@ class FrontEnd {
   ~FrontEnd() = default;
 };
 
+// One connection's part of FrontEnd::drain_connections().
+void drain_session(auto& session, const VolumeIds& volume_ids, VolumeIds& busy_ids) {
+  const bool is_selected = volume_ids.contains(session.get_volume_id());
+  session.set_draining(is_selected);
+  if (is_selected && !session.is_drained()) {
+    busy_ids.insert(session.get_volume_id());
+  }
+}
+
 // The referents outlive the reload.
 struct Participants {
   void set_front_ends_suspended(bool is_suspended) const {

@@ -75,11 +75,7 @@ class Server final : public NbdServer {
   reload::VolumeIds drain_connections(const reload::VolumeIds& volume_ids) override {
     reload::VolumeIds busy_ids;
     for (auto& [id, session] : sessions_) {
-      const bool is_selected = volume_ids.contains(session.get_volume_id());
-      session.set_draining(is_selected);
-      if (is_selected && !session.is_drained()) {
-        busy_ids.insert(session.get_volume_id());
-      }
+      reload::drain_session(session, volume_ids, busy_ids);
     }
     return busy_ids;
   }

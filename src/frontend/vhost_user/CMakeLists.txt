@@ -1,1 +1,1 @@
-add_component(vhost_user DEPENDS steadydisk_uring steadydisk_volume)
+add_component(vhost_user DEPENDS steadydisk_reload)

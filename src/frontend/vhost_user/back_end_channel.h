@@ -19,6 +19,11 @@ class BackEndChannel {
   // Whether the front end has closed the channel before `connection`. False in doubt. Call once.
   bool has_closed_first() const;
 
+  // For a reload.
+  bool has_partial_reply() const { return watch_ && reader_.has_partial_message(); }
+  size_t get_pending_reply_count() const { return pending_reply_count_; }
+  void set_pending_reply_count(size_t count) { pending_reply_count_ = count; }
+
  private:
   void read_replies();
 

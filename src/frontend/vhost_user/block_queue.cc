@@ -204,7 +204,7 @@ Result<> BlockQueue::fetch_requests() {
 }
 
 Result<bool> BlockQueue::parse_next_request() {
-  if (!settings_.is_enabled && !virtqueue_->has_resubmissions()) {
+  if ((!settings_.is_enabled || context_.is_draining) && !virtqueue_->has_resubmissions()) {
     return false;
   }
   const Instant now = context_.loop.get_time();

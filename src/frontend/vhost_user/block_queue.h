@@ -32,6 +32,7 @@ class BlockQueue final : public QueueScheduler::Task {
     Callback<> on_space_wait_change;
     QueueScheduler::Account account;
     size_t waiting_write_count = 0;  // Writes that wait for free space.
+    bool is_draining = false;  // No queue takes a new request. Call resume_requests() afterwards.
   };
 
   struct ClosedRing {
@@ -48,6 +49,7 @@ class BlockQueue final : public QueueScheduler::Task {
   void update_settings(const QueueSettings& settings);
   // A halted queue does not access guest memory.
   void set_halted(bool is_halted);
+  void resume_requests() { schedule_step(); }
 
   // True if every request that the queue will complete has been published.
   bool is_idle() const;

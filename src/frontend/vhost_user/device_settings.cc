@@ -200,4 +200,49 @@ Result<QueueSettings> DeviceSettings::make_queue_settings(uint32_t queue_index) 
   });
 }
 
+void DeviceSettings::visit_messages(MessageVisitor visit) const {
+  const auto visit_value = [&](MessageType type, const auto& payload,
+                               const FileDescriptor* file = nullptr) {
+    visit(type, get_object_bytes(payload), file);
+  };
+  const auto visit_mapping = [&](MessageType type, const SharedMapping& mapping) {
+    visit_value(type, FileRange{mapping.bytes.size(), mapping.file_offset}, &mapping.file);
+  };
+  visit_value(kSetFeatures, features_);
+  visit_value(kSetProtocolFeatures, protocol_features_);
+  for (const GuestMemory::Region& region : memory_->get_regions()) {
+    const struct {
+      RegionListHeader header;
+      RegionDescription description;
+    } payload{{}, static_cast<const RegionDescription&>(region)};
+    visit_value(kAddMemoryRegion, payload, &region.mapping->file);
+  }
+  if (dirty_log_) {
+    visit_mapping(kSetLogBase, *dirty_log_);
+  }
+  if (inflight_region_) {
+    visit_mapping(kSetInflightRegion, inflight_region_->get_mapping());
+  }
+  if (back_end_channel_) {
+    visit(kSetBackEndChannel, {}, back_end_channel_.get());
+  }
+  for (uint32_t index = 0; index < queues_.size(); ++index) {
+    const QueueSettings& queue = queues_[index];
+    RingAddresses addresses = queue.layout.addresses;
+    addresses.queue_index = index;
+    visit_value(kSetRingAddresses, addresses);
+    visit_value(kSetRingBase, RingState{index, queue.base_index});
+    visit_value(kSetRingEnabled, RingState{index, queue.is_enabled ? 1U : 0U});
+    if (queue.layout.size != 0) {
+      visit_value(kSetRingSize, RingState{index, queue.layout.size});
+    }
+    if (queue.kick) {
+      visit_value(kSetRingKick, uint64_t{index}, queue.kick.get());
+    }
+    if (queue.call) {
+      visit_value(kSetRingCall, uint64_t{index}, queue.call.get());
+    }
+  }
+}
+
 }  // namespace steadydisk::vhost_user

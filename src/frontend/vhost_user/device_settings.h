@@ -42,6 +42,11 @@ class DeviceSettings {
   // `is_enabled` is false unless the queue has all that it needs to take requests.
   Result<QueueSettings> make_queue_settings(uint32_t queue_index) const;
 
+  // Visits messages that recreate these settings. The file descriptor may be null.
+  using MessageVisitor =
+      absl::FunctionRef<void(MessageType, std::span<const std::byte>, const FileDescriptor*)>;
+  void visit_messages(MessageVisitor visit) const;
+
  private:
   Result<> apply_device_message(Message& message);
   Result<> apply_queue_message(Message& message, QueueSettings& queue);

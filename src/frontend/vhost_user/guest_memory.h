@@ -21,6 +21,11 @@ class GuestMemory {
   static constexpr uint64_t kMaxMappedBytes = uint64_t{8} << 40;
   static constexpr uint64_t kMaxDirtyLogBytes = (uint64_t{1} << 48) / kLogPageBytes / 8;
 
+  struct Region : RegionDescription {
+    MappingPointer mapping;
+  };
+
+  const std::vector<Region>& get_regions() const { return regions_; }
   Result<> add_region(const MemoryMapper& mapper, const RegionDescription& description,
                       FileDescriptor file);
   Result<> remove_region(const RegionDescription& description);
@@ -44,10 +49,6 @@ class GuestMemory {
   Result<> mark_all_dirty() const;
 
  private:
-  struct Region : RegionDescription {
-    MappingPointer mapping;
-  };
-
   Result<> visit_range(GuestRange range, absl::FunctionRef<void(std::span<std::byte>)> visit) const;
 
   std::vector<Region> regions_;  // Ordered by guest_address, without overlap.

@@ -41,6 +41,7 @@ class MessageReader {
  public:
   // Nothing until a whole message has arrived. Fails at the end of the stream.
   Result<std::optional<Message>> read_message(const FileDescriptor& socket);
+  bool has_partial_message() const { return received_bytes_ > 0; }
 
  private:
   Message message_;

@@ -27,8 +27,13 @@ MigrationCheck::~MigrationCheck() { std::ignore = set_lock(F_UNLCK, device_offse
 
 Result<std::unique_ptr<MigrationCheck>> MigrationCheck::begin_check(
     std::shared_ptr<const GuestMemory> memory, ExportToken token) {
-  std::unique_ptr<MigrationCheck> check(new MigrationCheck(std::move(memory), token));
+  std::unique_ptr<MigrationCheck> check = resume_check(std::move(memory), token);
   return check->set_lock(F_RDLCK, check->device_offset_).map([&] { return std::move(check); });
+}
+
+std::unique_ptr<MigrationCheck> MigrationCheck::resume_check(
+    std::shared_ptr<const GuestMemory> memory, ExportToken token) {
+  return std::unique_ptr<MigrationCheck>(new MigrationCheck(std::move(memory), token));
 }
 
 Result<> MigrationCheck::record_result(bool is_stale) {

@@ -16,6 +16,11 @@ class MigrationCheck {
   // The guest is undecided until record_result() or the destruction.
   static Result<std::unique_ptr<MigrationCheck>> begin_check(
       std::shared_ptr<const GuestMemory> memory, ExportToken token);
+  // A reload leaves the locks as they are: one process abandons the check, and the other resumes
+  // it.
+  static std::unique_ptr<MigrationCheck> resume_check(std::shared_ptr<const GuestMemory> memory,
+                                                      ExportToken token);
+  void abandon_check() { memory_ = std::make_shared<GuestMemory>(); }
   MigrationCheck(const MigrationCheck&) = delete;
   MigrationCheck& operator=(const MigrationCheck&) = delete;
   ~MigrationCheck();

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <sstream>
 #include <utility>
 
@@ -64,11 +65,18 @@ Result<std::shared_ptr<void>> OwnerTable::claim_attachment(const std::string& ex
                       "an attachment serves one process, which is pid={} and not pid={}",
                       entry.owner->process_id, process.process_id);
   }
+  if (is_suspended_) {
+    return nullptr;
+  }
   return std::exchange(entry.save_result, {}).map([&] {
     entry.is_saving = true;
     save_owner(file_name, process);
     return std::shared_ptr<void>();
   });
+}
+
+bool OwnerTable::is_saving() const {
+  return std::ranges::any_of(entries_, [](const auto& entry) { return entry.second.is_saving; });
 }
 
 void OwnerTable::save_owner(const std::string& file_name, const ClientAddress& process) {

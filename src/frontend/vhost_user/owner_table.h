@@ -25,6 +25,9 @@ class OwnerTable {
   Result<std::shared_ptr<void>> claim_attachment(const std::string& export_name,
                                                  const ClientAddress& process, bool is_new_device);
   void remove_attachment(const std::string& export_name);
+  // No owner changes while it is suspended, so that both processes of a reload have the same.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
+  bool is_saving() const;
 
  private:
   struct Entry {
@@ -40,6 +43,7 @@ class OwnerTable {
   UringEventLoop& loop_;
   std::filesystem::path directory_;
   std::map<std::string, Entry> entries_;  // By file name.
+  bool is_suspended_ = false;
   Lifetime lifetime_;
   WorkerPool worker_{"vhost-owners", 1};
 };

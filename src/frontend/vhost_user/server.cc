@@ -1,5 +1,8 @@
 #include "frontend/vhost_user/server.h"
 
+#include "reload/descriptor_list.h"
+#include "reload/reload.pb.h"
+
 namespace steadydisk::vhost_user {
 
 Server::Server(UringEventLoop& loop, VolumeDirectory& directory,
@@ -40,6 +43,57 @@ void Server::accept_connection(const std::string& export_name, FileDescriptor so
   const auto entry = sessions_.emplace(export_name, std::nullopt);
   entry->second.emplace(context_, std::move(socket), export_name,
                         [this, entry] { sessions_.erase(entry); });
+  entry->second->admit_client();
+}
+
+void Server::set_suspended(bool is_suspended) {
+  owners_.set_suspended(is_suspended);
+  sockets_.set_suspended(is_suspended);
+}
+
+Result<> Server::export_listeners(reload::Offer& offer, reload::DescriptorList& descriptors) {
+  if (!are_listeners_idle()) {
+    return make_error(ErrorCode::kUnavailable, "it is still writing to its vhost_user_directory");
+  }
+  sockets_.export_sockets(offer, descriptors);
+  return {};
+}
+
+reload::VolumeIds Server::drain_connections(const reload::VolumeIds& volume_ids) {
+  reload::VolumeIds busy_ids;
+  for (auto& [export_name, session] : sessions_) {
+    reload::drain_session(*session, volume_ids, busy_ids);
+  }
+  return busy_ids;
+}
+
+void Server::export_connections(const reload::VolumeIds& volume_ids, reload::Transfer& transfer,
+                                reload::DescriptorList& descriptors) {
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    Session& session = *entry->second;
+    const bool is_selected = volume_ids.contains(session.get_volume_id());
+    if (is_selected && session.is_exportable()) {
+      session.export_connection(*transfer.add_vhost_user_connections(), descriptors);
+    }
+    entry = is_selected ? sessions_.erase(entry) : std::next(entry);
+  }
+}
+
+bool Server::import_connections(const reload::Transfer& transfer,
+                                reload::DescriptorList& descriptors) {
+  bool has_imported_all = true;
+  for (const proto::reload::VhostUserConnection& state : transfer.vhost_user_connections()) {
+    const auto entry = sessions_.emplace(state.export_name(), std::nullopt);
+    entry->second.emplace(context_, descriptors.take_descriptor(state.socket_descriptor()),
+                          state.export_name(), [this, entry] { sessions_.erase(entry); });
+    if (const Result<> result = entry->second->import_connection(state, descriptors); !result) {
+      spdlog::warn("vhost-user export={}: closing a predecessor's connection: {}",
+                   state.export_name(), result.error().message);
+      sessions_.erase(entry);
+      has_imported_all = false;
+    }
+  }
+  return has_imported_all;
 }
 
 }  // namespace steadydisk::vhost_user

@@ -12,13 +12,25 @@
 namespace steadydisk::vhost_user {
 
 // Serves each attachment of a directory on the socket of its token, and on its volume's plain path.
-class Server {
+class Server final : public reload::FrontEnd {
  public:
   // Each can map up to GuestMemory::kMaxMappedBytes.
   static constexpr size_t kMaxConnectionsPerSocket = 8;
 
   Server(UringEventLoop& loop, VolumeDirectory& directory, std::filesystem::path socket_directory,
          const QueueScheduler::Limits& limits = {});
+
+  void set_suspended(bool is_suspended) override;
+  bool are_listeners_idle() const override { return sockets_.is_idle() && !owners_.is_saving(); }
+  Result<> export_listeners(reload::Offer& offer, reload::DescriptorList& descriptors) override;
+  reload::VolumeIds drain_connections(const reload::VolumeIds& volume_ids) override;
+  void export_connections(const reload::VolumeIds& volume_ids, reload::Transfer& transfer,
+                          reload::DescriptorList& descriptors) override;
+  void import_listeners(const reload::Offer& offer, reload::DescriptorList& descriptors) override {
+    sockets_.import_sockets(offer, descriptors);
+  }
+  bool import_connections(const reload::Transfer& transfer,
+                          reload::DescriptorList& descriptors) override;
 
  private:
   void apply_change(const VolumeDirectory::AttachmentChange& change);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "reload/lease_transfer.h"
 #include "uring/peer_process.h"
 
 namespace steadydisk::vhost_user {
@@ -35,7 +36,9 @@ Session::Session(Context& context, FileDescriptor socket, std::string export_nam
       on_finished_(std::move(on_finished)),
       settings_(MemoryMapper(&context.unmap_workers)),
       socket_watch_(context.loop, socket_, [this] { read_messages(); }),
-      continuation_timer_(context.loop) {
+      continuation_timer_(context.loop) {}
+
+void Session::admit_client() {
   if (const Result<> opened = open_export(export_name_); !opened) {
     log_warning("refusing the client: " + opened.error().message);
   } else if (is_plain_name(export_name_)) {
@@ -43,6 +46,10 @@ Session::Session(Context& context, FileDescriptor socket, std::string export_nam
   }
   // An owner whose guest is paused may reconnect without a message.
   std::ignore = claim_attachment(/*is_new_device=*/false);
+  start_silence_timer();
+}
+
+void Session::start_silence_timer() {
   silence_timer_.start(kSilenceTimeout, [this] {
     is_silent_ = true;
     log_warning(kSilenceText);
@@ -53,18 +60,29 @@ Session::Session(Context& context, FileDescriptor socket, std::string export_nam
 Result<> Session::open_export(const std::string& name) {
   auto handle = context_.directory.open_volume(name);
   return handle.and_then([](const auto& opened) { return opened->admit_client(); }).map([&] {
-    export_ = std::move(*handle);
-    export_->subscribe_to_resize([this] { announce_size(); });
-    queue_context_.emplace(BlockQueue::Context{
-        .loop = context_.loop,
-        .scheduler = context_.scheduler,
-        .device = *export_,
-        .mapper = settings_.get_mapper(),
-        .serial = make_serial(get_plain_name(export_name_)),
-        .on_failure = [this](const Error& error) { handle_queue_failure(error); },
-        .on_idle = [this] { continuation_timer_.start(0s, [this] { read_messages(); }); },
-        .on_space_wait_change = [this] { update_alarm(); }});
+    use_export(std::move(*handle));
   });
+}
+
+void Session::use_export(std::unique_ptr<Volume> admitted) {
+  export_ = std::move(admitted);
+  export_->record_client_process(process_.process_id);
+  volume_id_ = reload::find_volume_id(export_.get());
+  export_->subscribe_to_resize([this] { announce_size(); });
+  queue_context_.emplace(BlockQueue::Context{
+      .loop = context_.loop,
+      .scheduler = context_.scheduler,
+      .device = *export_,
+      .mapper = settings_.get_mapper(),
+      .serial = make_serial(get_plain_name(export_name_)),
+      .on_failure = [this](const Error& error) { handle_queue_failure(error); },
+      .on_idle = [this] { continuation_timer_.start(0s, [this] { read_messages(); }); },
+      .on_space_wait_change = [this] { update_alarm(); }});
+}
+
+void Session::open_channel() {
+  channel_.emplace(context_.loop, settings_.get_back_end_channel(), *socket_,
+                   [this] { poll_admission(); });
 }
 
 void Session::read_messages() {
@@ -152,8 +170,7 @@ Result<> Session::handle_message(Message& message) {
   if (type == kSetInflightRegion) {
     check_inflight_token();
   } else if (type == kSetBackEndChannel) {
-    channel_.emplace(context_.loop, settings_.get_back_end_channel(), *socket_,
-                     [this] { poll_admission(); });
+    open_channel();
     has_started_with_channel_ = false;
   } else if (type == kSetMemoryTable && export_ && queues_.empty()) {
     // This is the last message of a start whose reply QEMU 7.2 awaits.

@@ -12,6 +12,11 @@
 #include "frontend/vhost_user/migration_check.h"
 #include "frontend/vhost_user/owner_table.h"
 #include "io/throttled_warning.h"
+#include "reload/participants.h"
+
+namespace steadydisk::proto::reload {
+class VhostUserConnection;
+}  // namespace steadydisk::proto::reload
 
 namespace steadydisk::vhost_user {
 
@@ -33,9 +38,28 @@ class Session {
   // `export_name` has a token unless the client has used the plain path. `on_finished` must destroy
   // the session.
   Session(Context& context, FileDescriptor socket, std::string export_name, Callback<> on_finished);
+  // Call one of these two at once. After a failure, destroy the session.
+  void admit_client();
+  Result<> import_connection(const proto::reload::VhostUserConnection& state,
+                             reload::DescriptorList& descriptors);
+
+  // As in reload::FrontEnd.
+  uint64_t get_volume_id() const;
+  void set_draining(bool is_draining);
+  bool is_drained() const;
+  // True unless a message or request is in progress that a successor could not finish.
+  bool is_exportable() const;
+  // The session must then be destroyed.
+  void export_connection(proto::reload::VhostUserConnection& state,
+                         reload::DescriptorList& descriptors);
 
  private:
   Result<> open_export(const std::string& name);
+  void use_export(std::unique_ptr<Volume> admitted);
+  void start_silence_timer();
+  void open_channel();
+  bool is_between_messages() const;
+  Result<> import_queues(const proto::reload::VhostUserConnection& state);
   void read_messages();
   Result<> process_message(Message& message);
   Result<> handle_message(Message& message);
@@ -79,6 +103,7 @@ class Session {
 
   std::unique_ptr<Volume> export_;  // Null for a client that may be a former one.
   Callback<> on_clean_end_;         // Null unless the plain name was admitted.
+  uint64_t volume_id_ = reload::kNoVolumeId;
   std::shared_ptr<void> owner_claim_;
   // Exists from the beginning of a start until its admission, and halts the queues.
   std::unique_ptr<MigrationCheck> migration_check_;

@@ -131,6 +131,7 @@ Result<MappingPointer> MemoryMapper::map_file(FileDescriptor file, FileRange ran
   auto mapping = std::make_unique<OwnedMapping>();
   mapping->file = std::move(file);
   mapping->pages = {static_cast<std::byte*>(start), mapped_bytes};
+  mapping->file_offset = range.offset;
   mapping->page_bytes = page_bytes;
   mapping->bytes = mapping->pages.subspan(skipped_bytes, range.size_bytes);
   MappingRegistry::get_instance().add_mapping(mapping->pages.data(), {mapped_bytes, has_fault_});

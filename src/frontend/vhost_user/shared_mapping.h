@@ -14,6 +14,7 @@ namespace steadydisk::vhost_user {
 struct SharedMapping {
   FileDescriptor file;
   std::span<std::byte> bytes;
+  uint64_t file_offset = 0;
 };
 using MappingPointer = std::shared_ptr<const SharedMapping>;
 

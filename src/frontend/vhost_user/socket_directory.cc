@@ -8,6 +8,8 @@
 
 #include "base/vhost_user_path.h"
 #include "posix/files.h"
+#include "reload/descriptor_list.h"
+#include "reload/reload.pb.h"
 #include "uring/socket_address.h"
 
 namespace steadydisk::vhost_user {
@@ -54,8 +56,19 @@ class SocketDirectory::Acceptor {
         export_name_(std::move(export_name)),
         socket_(std::make_shared<FileDescriptor>(std::move(socket))) {}
 
+  const FileDescriptor& get_socket() const { return *socket_; }
+  void resume_accepting() {
+    if (std::exchange(has_skipped_event_, false)) {
+      timer_.start(0s, [this] { accept_connection(); });
+    }
+  }
+
  private:
   void accept_connection() {
+    if (directory_.is_suspended_) {
+      has_skipped_event_ = true;
+      return;
+    }
     FileDescriptor connection(accept4(socket_->get(), nullptr, nullptr, SOCK_CLOEXEC));
     const int error_number = connection.is_valid() ? 0 : errno;
     if (error_number == EAGAIN) {
@@ -76,6 +89,7 @@ class SocketDirectory::Acceptor {
   SocketDirectory& directory_;
   std::string export_name_;
   SharedDescriptor socket_;
+  bool has_skipped_event_ = false;
   DescriptorWatch watch_{directory_.loop_, socket_, [this] { accept_connection(); }};
   Timer timer_{directory_.loop_};
 };
@@ -102,13 +116,51 @@ SocketDirectory::SocketDirectory(UringEventLoop& loop, std::filesystem::path pat
 
 SocketDirectory::~SocketDirectory() {
   worker_.reset();
-  remove_sockets(path_);
+  if (!is_suspended_) {
+    remove_sockets(path_);
+  }
+}
+
+void SocketDirectory::set_suspended(bool is_suspended) {
+  is_suspended_ = is_suspended;
+  for (const auto& [export_name, acceptor] : acceptors_) {
+    if (acceptor) {
+      acceptor->resume_accepting();
+    }
+  }
+  for (const auto& [export_name, socket] : std::exchange(imported_sockets_, {})) {
+    pending_changes_[export_name].is_listening = false;
+  }
+  start_changes();
+}
+
+void SocketDirectory::export_sockets(reload::Offer& offer,
+                                     reload::DescriptorList& descriptors) const {
+  for (const auto& [export_name, acceptor] : acceptors_) {
+    if (acceptor) {
+      proto::reload::VhostUserListener& listener = *offer.add_vhost_user_listeners();
+      listener.set_export_name(export_name);
+      listener.set_socket_descriptor(descriptors.add_duplicate(acceptor->get_socket()));
+    }
+  }
+}
+
+void SocketDirectory::import_sockets(const reload::Offer& offer,
+                                     reload::DescriptorList& descriptors) {
+  for (const proto::reload::VhostUserListener& listener : offer.vhost_user_listeners()) {
+    imported_sockets_.emplace(listener.export_name(),
+                              descriptors.take_descriptor(listener.socket_descriptor()));
+  }
 }
 
 void SocketDirectory::set_listening(const std::string& export_name, bool is_listening,
                                     std::shared_ptr<void> reference) {
   if (make_vhost_user_path(path_.native(), export_name).empty()) {
     return;
+  }
+  if (auto imported = imported_sockets_.extract(export_name)) {
+    acceptors_[export_name] =
+        std::make_unique<Acceptor>(*this, export_name, std::move(imported.mapped()));
   }
   if (is_listening ? acceptors_.try_emplace(export_name).second
                    : acceptors_.erase(export_name) > 0) {
@@ -119,7 +171,7 @@ void SocketDirectory::set_listening(const std::string& export_name, bool is_list
 }
 
 void SocketDirectory::start_changes() {
-  if (pending_changes_.empty() || std::exchange(is_worker_busy_, true)) {
+  if (is_suspended_ || pending_changes_.empty() || std::exchange(is_worker_busy_, true)) {
     return;
   }
   running_references_ = std::exchange(pending_references_, {});

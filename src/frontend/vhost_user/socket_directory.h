@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "io/throttled_warning.h"
+#include "reload/participants.h"
 #include "uring/descriptor_events.h"
 #include "uring/worker_pool.h"
 
@@ -30,6 +31,13 @@ class SocketDirectory {
   void set_listening(const std::string& export_name, bool is_listening,
                      std::shared_ptr<void> reference = nullptr);
 
+  // As in reload::FrontEnd. Only an idle directory can be exported.
+  void set_suspended(bool is_suspended);
+  bool is_idle() const { return !is_worker_busy_; }
+  void export_sockets(reload::Offer& offer, reload::DescriptorList& descriptors) const;
+  // Call before set_listening().
+  void import_sockets(const reload::Offer& offer, reload::DescriptorList& descriptors);
+
  private:
   struct Change {
     bool is_listening = false;
@@ -45,10 +53,12 @@ class SocketDirectory {
   std::filesystem::path path_;
   AcceptHandler on_accept_;
   std::map<std::string, std::unique_ptr<Acceptor>> acceptors_;  // Null until the socket exists.
+  std::map<std::string, FileDescriptor> imported_sockets_;      // Until set_listening() uses them.
   Changes pending_changes_;
   std::vector<std::shared_ptr<void>> pending_references_;
   std::vector<std::shared_ptr<void>> running_references_;
   bool is_worker_busy_ = false;
+  bool is_suspended_ = false;
   ThrottledWarning warning_;
   Timer retry_timer_{loop_};
   Lifetime lifetime_;

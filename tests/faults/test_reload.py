@@ -1,0 +1,319 @@
+"""Reloads of a gateway under verified load, with failures and commands at each step."""
+
+import contextlib
+import itertools
+import random
+import shutil
+import signal
+import socket
+import struct
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import Callable, Iterator, Union
+
+import nbd
+import pytest
+
+from faults.connection import Connection, RequestError
+from faults.history import BLOCK_SIZE, DISCONNECTED
+from faults.injector import pause_processes
+from faults.vhost_user_connection import VhostUserConnection
+from support.cluster import MIB, Cluster, assert_failure, run_steadydisk, wait_until
+from support.nbd_client import NbdClient
+from support.stepped_reload import SteppedReload
+
+VOLUME_BYTES = 2 * MIB
+SLOT_BYTES = 128 << 10
+QUEUE_DEPTH = 8
+
+
+class Client:
+    """The only writer of a volume. Like QEMU, it repeats its requests after a disconnection."""
+
+    def __init__(self, cluster: Cluster, name: str, uses_vhost_user: bool) -> None:
+        self.name = name
+        self.uses_vhost_user = uses_vhost_user
+        self.path = (cluster.query_json("volume", "show", name)["plain_vhost_user_socket"]
+                     if uses_vhost_user else cluster.get_nbd_socket())
+        self.expected = bytearray(VOLUME_BYTES)
+        self.is_stopped = threading.Event()
+        self.round_count = 0
+        self.connections: set[object] = set()
+
+    def open_connection(self) -> Union[Connection, VhostUserConnection]:
+        if self.uses_vhost_user:
+            return VhostUserConnection(self.path, self.is_stopped.is_set)
+        return Connection(self.path, self.name, self.is_stopped.is_set)
+
+    def run_requests(self, kind: str, requests: dict[int, bytes]) -> list[bytes]:
+        while True:
+            try:
+                waits = [self.connection.submit_request(kind, offset, data, index)
+                         for index, (offset, data) in enumerate(requests.items())]
+                replies = [wait_for_reply() for wait_for_reply in waits]
+                self.connections.add(getattr(self.connection, "socket", self.connection))
+                return replies
+            except RequestError as error:
+                if error.args != (DISCONNECTED,) or self.is_stopped.is_set():
+                    raise
+            time.sleep(0.02)
+            with contextlib.suppress(RequestError):
+                self.connection = self.open_connection()
+
+    def run_load(self) -> None:
+        self.connection = self.open_connection()
+        generator = random.Random(self.name)
+        slots = range(0, VOLUME_BYTES, SLOT_BYTES)
+        while not self.is_stopped.is_set():
+            writes = {slot + 512 * generator.randrange(16):
+                      generator.randbytes(generator.choice([512, 4096, 8192, 8192, 96 << 10]))
+                      for slot in generator.sample(slots, generator.randint(1, QUEUE_DEPTH))}
+            self.run_requests("write", writes)
+            for offset, data in writes.items():
+                self.expected[offset:offset + len(data)] = data
+            reads = {slot: bytes(self.expected[slot:slot + SLOT_BYTES])
+                     for slot in [generator.choice(slots), *(
+                         offset - offset % SLOT_BYTES for offset in writes)]}
+            is_correct = self.run_requests("read", reads) == list(reads.values())
+            assert is_correct, f"volume={self.name} differs at one of offsets={list(reads)}"
+            self.round_count += 1
+
+
+class Load:
+    """Three consistency groups, of which the first has a client of each front end."""
+
+    def __init__(self, cluster: Cluster, executor: ThreadPoolExecutor) -> None:
+        cluster.run_command("volume", "create", "data", "log", "--size", VOLUME_BYTES,
+                            "--consistency-group", "database")
+        cluster.run_command("volume", "create", "nbd", "vhost", "--size", VOLUME_BYTES)
+        names = ["data", "log", "nbd", "vhost"]
+        cluster.run_command("volume", "attach", *names, "--gateway", "gateway-0")
+        self.clients = [Client(cluster, name, name in ("log", "vhost")) for name in names]
+        self.futures = [executor.submit(client.run_load) for client in self.clients]
+
+    def wait_for_rounds(self) -> None:
+        def has_advanced() -> bool:
+            for future in self.futures:
+                assert not future.done() or future.result()
+            return all(client.round_count >= target
+                       for client, target in zip(self.clients, targets))
+        targets = [client.round_count + 3 for client in self.clients]
+        wait_until(has_advanced, "each client has finished more rounds")
+
+    def count_reconnections(self) -> int:
+        self.wait_for_rounds()
+        return sum(len(client.connections) - 1 for client in self.clients)
+
+
+@pytest.fixture
+def cluster(make_cluster: Callable[[], Cluster]) -> Cluster:
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=4, gateways=2, capacity="64MiB", tls=True)
+    return cluster
+
+
+@pytest.fixture
+def load(cluster: Cluster) -> Iterator[Load]:
+    with ThreadPoolExecutor(4) as executor:
+        load = Load(cluster, executor)
+        try:
+            load.wait_for_rounds()
+            yield load
+        finally:
+            for client in load.clients:
+                client.is_stopped.set()
+
+
+def is_plain_name_clean(cluster: Cluster, name: str) -> bool:
+    wait_until(lambda: cluster.run_command("volume", "detach", name, check=False).returncode == 0,
+               "the volume has no user")
+    return cluster.run_command("volume", "attach", name, "--gateway", "gateway-0").stderr == ""
+
+
+def test_no_client_reconnects_despite_a_failed_node_or_manager(
+        cluster: Cluster, load: Load) -> None:
+    pids = {cluster.get_pids()["gateway-0"]}
+
+    def reload_twice() -> None:
+        for _ in range(2):
+            cluster.reload_gateway()
+            pids.add(cluster.get_pids()["gateway-0"])
+            assert load.count_reconnections() == 0
+
+    reload_twice()
+    cluster.wait_until_healthy()
+    assert cluster.get_status()["duplicate_processes"] == []
+    with pause_processes(cluster, "node-0"):
+        reload_twice()
+    cluster.wait_until_healthy()
+    reload = SteppedReload(cluster)
+    reload.run_until("transfer")
+    cluster.kill_processes("node-1", "manager-0")
+    assert reload.finish_reload() == ""
+    reload_twice()
+    assert len(pids) == 7
+
+
+@pytest.mark.parametrize("victim", ["predecessor", "successor"])
+def test_kill_at_each_step_loses_no_write(cluster: Cluster, load: Load, victim: str) -> None:
+    for step_count in itertools.count(1):
+        reconnection_count = load.count_reconnections()
+        reload = SteppedReload(cluster)
+        kinds = [reload.run_step() for _ in range(step_count)]
+        reload.signal_process(victim, signal.SIGKILL)
+        has_survivor = kinds[-1] != ("hello" if victim == "predecessor" else "finish")
+        assert (reload.finish_reload() == "") == (has_survivor and victim == "predecessor")
+        assert (cluster.get_pids()["gateway-0"] is not None) == has_survivor, kinds
+        cluster.start_process("gateway-0")
+        # A client reconnects only if the victim has owned its volume.
+        moved_count = sum(reload.has_moved_client(client.name) for client in load.clients)
+        assert load.count_reconnections() - reconnection_count == (
+            moved_count if victim == "successor" else 4 - moved_count), kinds
+        if kinds[-1] == "finish":
+            break
+    assert step_count == 12
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("victim", ["predecessor", "successor"])
+def test_paused_process_is_killed(cluster: Cluster, load: Load, victim: str) -> None:
+    cluster.create_attached_volume("idle", MIB)
+    old_pid = cluster.get_pids()["gateway-0"]
+    reload = SteppedReload(cluster)
+    reload.run_until("transfer")
+    reload.run_until("ready")
+    reload.signal_process(victim, signal.SIGSTOP)
+    reload.finish_reload()
+    assert load.count_reconnections() > 0
+    assert (cluster.get_pids()["gateway-0"] == old_pid) == (victim == "successor")
+    assert not is_plain_name_clean(cluster, "idle")
+
+
+def test_commands_that_overlap_a_reload_finish_after_it(cluster: Cluster, load: Load) -> None:
+    for name in ("unused", "forced"):
+        cluster.create_attached_volume(name, MIB)
+    former_client = NbdClient(cluster, "forced")
+    former_client.write_range(b"a" * MIB)
+    reload = SteppedReload(cluster)
+    reload.run_until("transfer")
+    with ThreadPoolExecutor(5) as executor:
+        futures = [executor.submit(cluster.run_command, *command.split(), check=False)
+                   for command in ["volume detach nbd", "volume detach unused",
+                                   "volume detach forced --force", "volume resize log --size 8M",
+                                   "snapshot create --all during"]]
+        while reload.run_step() != "finish":
+            time.sleep(0.05)
+        assert reload.finish_reload() == ""
+        refusal, *results = [future.result() for future in futures]
+    assert_failure(refusal, "--force")
+    assert [result.stderr for result in results if result.returncode != 0] == []
+    cluster.run_command("volume", "attach", "forced", "--gateway", "gateway-0")
+    cluster.reload_gateway()
+    with pytest.raises(nbd.Error, match="Input/output error"):
+        former_client.write_range(b"b" * BLOCK_SIZE)
+    former_client.handle.flush()
+    cluster.assert_contents(cluster.query_json("volume", "show", "forced")["nbd_export"],
+                            b"a" * MIB)
+    cluster.write_export("log", b"c" * MIB, 7 * MIB)
+    assert load.count_reconnections() == 0
+
+
+def test_both_gateways_of_a_migration_reload(cluster: Cluster) -> None:
+    cluster.create_attached_volume("disk", MIB)
+    source = NbdClient(cluster, "disk")
+    cluster.run_command("volume", "migrate", "disk", "--to", "gateway-1")
+    destination = NbdClient(cluster, "disk", "gateway-1")
+    for gateway, data in [("gateway-0", b"a" * MIB), ("gateway-1", b"b" * MIB)]:
+        cluster.reload_gateway(gateway)
+        source.write_range(data)
+        assert destination.read_range(MIB) == data
+
+    # The destination's first write follows the last save of its state file.
+    cluster.kill_processes("manager-0")
+    reload = SteppedReload(cluster, "gateway-1")
+    reload.run_until("ready")
+    destination.write_range(b"c" * MIB)
+    assert reload.finish_reload() == ""
+    destination.write_range(b"d" * BLOCK_SIZE)
+    for _ in range(2):
+        cluster.reload_gateway()
+        with pytest.raises(nbd.Error, match="Input/output error"):
+            source.write_range(b"e" * MIB)
+    cluster.start_process("manager-0")
+    wait_until(lambda: cluster.query_json("volume", "show", "disk")["gateway"] == "gateway-1",
+               "the manager has learned of the promotion")
+    assert destination.read_range(MIB) == b"d" * BLOCK_SIZE + b"c" * (MIB - BLOCK_SIZE)
+
+
+def test_volumes_without_a_quorum_move_after_the_timeout(cluster: Cluster, load: Load) -> None:
+    with pause_processes(cluster, "node-0", "node-1", "node-2"):
+        cluster.reload_gateway()
+    assert load.count_reconnections() == 2
+    assert all(len(client.connections) == 1 for client in load.clients if client.uses_vhost_user)
+
+
+def test_partial_requests_bitmaps_and_plain_names_survive(cluster: Cluster) -> None:
+    for name in ("clean", "unclean"):
+        cluster.create_attached_volume(name, MIB)
+    NbdClient(cluster, "unclean").close_connection()
+    cluster.run_command("snapshot", "create", "clean@base")
+    bitmap_reader = nbd.NBD()
+    bitmap_reader.add_meta_context("qemu:dirty-bitmap:base")
+    bitmap_reader.connect_uri(cluster.get_nbd_uri("clean"))
+    snapshot_reader = NbdClient(cluster, "clean@base")
+    data = random.Random(1).randbytes(2 * BLOCK_SIZE)
+    request = struct.pack(">IHHQQI", 0x25609513, 0, 1, 7, 0, len(data)) + data
+    with cluster.open_export("clean") as handle, socket.fromfd(
+            handle.aio_get_fd(), socket.AF_UNIX, socket.SOCK_STREAM) as connection:
+        connection.settimeout(60)
+        for part in (request[:10], request[10:28], request[28:5000]):
+            connection.sendall(part)
+            cluster.reload_gateway()
+        connection.sendall(request[5000:])
+        assert connection.recv(100) == struct.pack(">IIQ", 0x67446698, 0, 7)
+        assert handle.pread(len(data), 0) == data
+    extents: list[int] = []
+    bitmap_reader.block_status(MIB, 0, lambda _name, _offset, found, _error: extents.extend(found))
+    assert extents[:2] == [len(data), 1]
+    assert snapshot_reader.read_range(MIB) == bytes(MIB)
+    assert_failure(cluster.run_command("snapshot", "delete", "clean@base", check=False), "--force")
+    bitmap_reader.shutdown()
+    snapshot_reader.handle.shutdown()
+    assert is_plain_name_clean(cluster, "clean")
+    assert not is_plain_name_clean(cluster, "unclean")
+
+
+def test_refused_reload_names_its_cause(cluster: Cluster, load: Load) -> None:
+    def assert_refusal(name: str, cause: str) -> None:
+        assert_failure(run_steadydisk("cluster", "reload", cluster.directory, name, check=False),
+                       cause)
+
+    pids = cluster.get_pids()
+    assert_refusal("node-0", "not a running gateway")
+    for option, cause in [(f"--nbd-socket={cluster.directory}/other", "requires a restart"),
+                          (f"--vhost-user-directory={cluster.directory}/other", "a restart"),
+                          (f"--data-directory={cluster.directory}", "reach a running gateway")]:
+        assert_failure(run_steadydisk(
+            "gateway", "--config", cluster.directory / "config/gateway-0.toml", "--take-over",
+            "--detach", option, check=False), cause)
+
+    reload = SteppedReload(cluster)
+    reload.run_until("hello")
+    assert reload.held_message
+    (hello, descriptors), = reload.held_message.packets
+    assert hello[3:7] == b"\x08\x01\x10\x01"  # min_version and max_version.
+    reload.held_message.packets[0] = hello[:3] + b"\x08\x63\x10\x64" + hello[7:], descriptors
+    assert "its successor 99 to 100" in reload.finish_reload()
+
+    state_path = cluster.directory / "gateway-0/gateway.state"
+    with pause_processes(cluster, "gateway-0"):
+        state_path.unlink()
+        (state_path / "obstacle").mkdir(parents=True)
+    assert_refusal("gateway-0", "it cannot save its state file")
+    assert cluster.get_pids() == pids
+    shutil.rmtree(state_path)
+    cluster.create_attached_volume("later", MIB)
+    cluster.write_export("later", b"a" * MIB)
+    cluster.reload_gateway()
+    assert load.count_reconnections() == 0
