@@ -5,7 +5,7 @@ a fence round of three commits in each group. Clients then add their own reconne
 
 ## Protocol
 
-The *successor* is a new process that connects to `handover.sock` in the data directory, where the running *predecessor* listens. A *unit* is the volumes of one
+The *successor* is a new process that connects to `reload.sock` in the data directory, where the running *predecessor* listens. A *unit* is the volumes of one
 consistency group, with their snapshots and the clients' connections. Reloads need cluster version 4.
 
 | Step | Message | Sender | Before it is sent |
@@ -46,7 +46,7 @@ for 20 of their own intervals. That timeout only causes the exit, and nothing is
 | It fails later | The successor resumes, and fences the units that it lacks. Their clients reconnect. systemd instead restarts the whole service. |
 | The state file cannot be saved within 5 s | `Refusal`. |
 | A unit does not drain in 2 ms | It serves again, and is retried in the next of 16 rounds. So a slow write does not make the following ones late. |
-| It drains in none | All such units drain together, for up to 5 s. Then they move anyway: a volume with a pending request fences, and an NBD connection with an unanswered one is closed. |
+| It drains in none | All such units drain together: their readers for up to 5 s, and then, without their rate limits, all connections for up to 5 s. Then they move anyway: a volume with a pending request fences, and an NBD connection with an unanswered one is closed. |
 
 An attachment drains only while it serves, is a standby or has ended, so an opening, a renewal or a promotion finishes first. A promotion needs neither the manager nor a save.
 TCP connections drain and are closed, because their TLS state cannot move.

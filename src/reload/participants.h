@@ -26,6 +26,12 @@ using VolumeIds = std::set<uint64_t>;
 // The volume id of a connection whose export has ended, or that has none.
 inline constexpr uint64_t kNoVolumeId = 0;
 
+// The connections that a drain pauses, by their volumes.
+struct DrainSelection {
+  VolumeIds all_connection_ids;
+  VolumeIds reader_ids;  // Only the connections that have never mutated.
+};
+
 // The attachments and the control plane. A successor's starts suspended, and owns no volume.
 class Core {
  public:
@@ -41,6 +47,8 @@ class Core {
   virtual std::vector<VolumeIds> list_consistency_groups() const = 0;
   // True if export_volumes() would spare the successor a fence.
   virtual bool is_volume_drained(uint64_t volume_id) const = 0;
+  // Lets the requests that wait for an IOPS or bandwidth limit finish, until resume_control().
+  virtual void suspend_limits(uint64_t volume_id) = 0;
   // Gives up whole consistency groups, which must have no connection any more.
   virtual void export_volumes(const VolumeIds& volume_ids, Transfer& transfer) = 0;
   virtual void fill_finish(Finish& finish) = 0;
@@ -66,8 +74,9 @@ class FrontEnd {
   // False while export_listeners() would harm a new client.
   virtual bool are_listeners_idle() const = 0;
   virtual Result<> export_listeners(Offer& offer, DescriptorList& descriptors) = 0;
-  // Pauses the connections of exactly these volumes. Returns those with one that cannot move yet.
-  virtual VolumeIds drain_connections(const VolumeIds& volume_ids) = 0;
+  // Pauses exactly the selected connections. Returns the volumes with one that cannot move yet.
+  virtual VolumeIds drain_connections(const DrainSelection& selection) = 0;
+  virtual void close_undrained_readers(const VolumeIds& /*volume_ids*/) {}
   // Removes every connection of these volumes. One that cannot move is closed.
   virtual void export_connections(const VolumeIds& volume_ids, Transfer& transfer,
                                   DescriptorList& descriptors) = 0;
@@ -79,15 +88,6 @@ class FrontEnd {
  protected:
   ~FrontEnd() = default;
 };
-
-// One connection's part of FrontEnd::drain_connections().
-void drain_session(auto& session, const VolumeIds& volume_ids, VolumeIds& busy_ids) {
-  const bool is_selected = volume_ids.contains(session.get_volume_id());
-  session.set_draining(is_selected);
-  if (is_selected && !session.is_drained()) {
-    busy_ids.insert(session.get_volume_id());
-  }
-}
 
 // The referents outlive the reload.
 struct Participants {

@@ -44,6 +44,11 @@ bool PeerChannel::kill_peer() const {
   return syscall(SYS_pidfd_send_signal, peer_process_.get(), SIGKILL, nullptr, 0) == 0;
 }
 
+bool PeerChannel::has_peer_exited() const {
+  pollfd entry{.fd = peer_process_.get(), .events = POLLIN};
+  return poll(&entry, 1, 0) > 0;
+}
+
 void PeerChannel::send_message(const Message& message, DescriptorList descriptors) {
   unsent_messages_.push_back({message.SerializeAsString(), std::move(descriptors)});
   send_packets();

@@ -42,6 +42,7 @@ class PeerChannel {
   void set_peer_process(FileDescriptor process) { peer_process_ = std::move(process); }
   // Returns false if the peer's process is unknown, or cannot be signaled.
   bool kill_peer() const;
+  bool has_peer_exited() const;
 
  private:
   struct UnsentMessage {

@@ -18,7 +18,7 @@ constexpr Duration kShortDrainTimeout = 2ms;
 constexpr size_t kShortDrainsPerUnit = 16;
 // Lets a unit catch up after a failed drain.
 constexpr Duration kDrainRetryDelay = 5ms;
-constexpr Duration kLastDrainTimeout = 5s;
+constexpr Duration kLongDrainTimeout = 5s;
 
 }  // namespace
 
@@ -108,7 +108,9 @@ void Predecessor::wait_for_save(Instant deadline) {
     timer_.start(kPollInterval, [this, deadline] { wait_for_save(deadline); });
     return;
   }
-  std::ranges::move(participants_.core->list_consistency_groups(), std::back_inserter(units_));
+  for (VolumeIds& volume_ids : participants_.core->list_consistency_groups()) {
+    units_.push_back({std::move(volume_ids)});
+  }
   remaining_attempt_count_ = kShortDrainsPerUnit * units_.size();
   Offer& offer = *offer_message_.mutable_offer();
   offer.set_process_descriptor(offer_descriptors_.add_descriptor(open_own_process()));
@@ -122,77 +124,98 @@ void Predecessor::wait_for_save(Instant deadline) {
 }
 
 void Predecessor::start_drain() {
+  remaining_attempt_count_ =
+      std::min(remaining_attempt_count_, kShortDrainsPerUnit * units_.size());
+  if (remaining_attempt_count_ > 0) {
+    --remaining_attempt_count_;
+    return poll_short_drain(loop_.get_time() + kShortDrainTimeout);
+  }
   if (units_.empty()) {
     if (std::exchange(has_queued_last_unit_, true)) {
       return send_finish();
     }
     // It is last, because any other connection's export can still end.
-    units_.push_back({kNoVolumeId});
-    remaining_attempt_count_ = 0;
-    is_draining_all_ = false;
+    units_.push_back({{kNoVolumeId}});
   }
-  if (remaining_attempt_count_ > 0) {
-    remaining_attempt_count_ =
-        std::min(remaining_attempt_count_, kShortDrainsPerUnit * units_.size()) - 1;
-    drain_deadline_ = loop_.get_time() + kShortDrainTimeout;
-  } else if (!std::exchange(is_draining_all_, true)) {
-    drain_deadline_ = loop_.get_time() + kLastDrainTimeout;
-  }
-  poll_drain();
+  poll_long_drains();
 }
 
-void Predecessor::poll_drain() {
-  const auto end = is_draining_all_ ? units_.end() : units_.begin() + 1;
-  VolumeIds draining_ids;
-  std::for_each(units_.begin(), end,
-                [&](const VolumeIds& unit) { draining_ids.insert(unit.begin(), unit.end()); });
-  const VolumeIds busy_ids = drain_volumes(draining_ids);
-  auto unit = std::find_if(units_.begin(), end, [&](const VolumeIds& candidate) {
-    return std::ranges::none_of(candidate, [&](uint64_t id) { return busy_ids.contains(id); });
-  });
-  if (unit == end && loop_.get_time() < drain_deadline_) {
-    timer_.start(kDrainPollInterval, [this] { poll_drain(); });
-    return;
-  }
-  if (unit == end && !is_draining_all_) {
+void Predecessor::poll_short_drain(Instant deadline) {
+  if (drain_volumes({units_.front().volume_ids}).empty()) {
+    send_transfer(units_.begin());
+  } else if (loop_.get_time() < deadline) {
+    timer_.start(kDrainPollInterval, [this, deadline] { poll_short_drain(deadline); });
+  } else {
     drain_volumes({});
-    std::rotate(units_.begin(), end, units_.end());
+    std::rotate(units_.begin(), units_.begin() + 1, units_.end());
     timer_.start(kDrainRetryDelay / units_.size(), [this] { start_drain(); });
-    return;
   }
-  if (unit == end) {
-    unit = units_.begin();
-    spdlog::warn(
-        "reload: volume_ids={} have not drained within {} s, so their clients may have to "
-        "reconnect",
-        fmt::join(*unit, ","), kLastDrainTimeout / 1s);
-  }
-  send_transfer(*unit);
-  units_.erase(unit);
 }
 
-VolumeIds Predecessor::drain_volumes(const VolumeIds& volume_ids) {
-  VolumeIds busy_ids = volume_ids;
+// A unit's readers drain first, so that a slow backup never pauses the guest.
+void Predecessor::poll_long_drains() {
+  const Instant now = loop_.get_time();
+  DrainSelection selection;
+  for (Unit& unit : units_) {
+    unit.deadline = std::min(unit.deadline, now + kLongDrainTimeout);
+    (unit.are_readers_drained ? selection.all_connection_ids : selection.reader_ids)
+        .insert(unit.volume_ids.begin(), unit.volume_ids.end());
+  }
+  const VolumeIds busy_ids = drain_volumes(selection);
+  for (auto unit = units_.begin(); unit != units_.end(); ++unit) {
+    const bool is_busy =
+        std::ranges::any_of(unit->volume_ids, [&](uint64_t id) { return busy_ids.contains(id); });
+    if (is_busy && now < unit->deadline) {
+      continue;
+    }
+    if (std::exchange(unit->are_readers_drained, true)) {
+      if (is_busy) {
+        spdlog::warn(
+            "reload: volume_ids={} have not drained within {} s, so their clients may have to "
+            "reconnect",
+            fmt::join(unit->volume_ids, ","), kLongDrainTimeout / 1s);
+      }
+      return send_transfer(unit);
+    }
+    unit->deadline = Instant::max();
+    for (const uint64_t volume_id : unit->volume_ids) {
+      participants_.core->suspend_limits(volume_id);
+    }
+    for (FrontEnd* front_end : participants_.front_ends) {
+      front_end->close_undrained_readers(unit->volume_ids);
+    }
+  }
+  timer_.start(kDrainPollInterval, [this] { poll_long_drains(); });
+}
+
+VolumeIds Predecessor::drain_volumes(const DrainSelection& selection) {
+  VolumeIds busy_ids = selection.all_connection_ids;
   std::erase_if(busy_ids,
                 [this](uint64_t id) { return participants_.core->is_volume_drained(id); });
   for (FrontEnd* front_end : participants_.front_ends) {
-    busy_ids.merge(front_end->drain_connections(volume_ids));
+    busy_ids.merge(front_end->drain_connections(selection));
   }
   return busy_ids;
 }
 
-void Predecessor::send_transfer(const VolumeIds& unit) {
+void Predecessor::send_transfer(const std::deque<Unit>::iterator& unit) {
+  const VolumeIds volume_ids = std::move(unit->volume_ids);
+  units_.erase(unit);
   Message message;
   DescriptorList descriptors;
   for (FrontEnd* front_end : participants_.front_ends) {
-    front_end->export_connections(unit, *message.mutable_transfer(), descriptors);
+    front_end->export_connections(volume_ids, *message.mutable_transfer(), descriptors);
   }
-  participants_.core->export_volumes(unit, *message.mutable_transfer());
+  participants_.core->export_volumes(volume_ids, *message.mutable_transfer());
   state_ = State::kAwaitingReady;
   channel_.send_message(message, std::move(descriptors));
 }
 
 void Predecessor::send_finish() {
+  // The last Ready can be read after its sender's exit, and before the end of the channel.
+  if (channel_.has_peer_exited()) {
+    return resume_serving();
+  }
   state_ = State::kFinishing;
   handlers_.on_transferred(successor_process_id_);
   Message message;

@@ -36,15 +36,23 @@ class Predecessor {
     kEnded
   };
 
+  // A consistency group. Its last two fields belong to its long drain.
+  struct Unit {
+    VolumeIds volume_ids;
+    bool are_readers_drained = false;
+    Instant deadline = Instant::max();
+  };
+
   void handle_message(const Message& message, DescriptorList& descriptors);
   void handle_hello(const proto::reload::Hello& hello, DescriptorList& descriptors);
   void wait_for_listeners(Instant deadline);
   void wait_for_save(Instant deadline);
   void start_drain();
-  void poll_drain();
-  // Returns the volumes among `volume_ids` that have not drained.
-  VolumeIds drain_volumes(const VolumeIds& volume_ids);
-  void send_transfer(const VolumeIds& unit);
+  void poll_short_drain(Instant deadline);
+  void poll_long_drains();
+  // Returns the selected volumes that have not drained.
+  VolumeIds drain_volumes(const DrainSelection& selection);
+  void send_transfer(const std::deque<Unit>::iterator& unit);
   void send_finish();
   void wait_until_sent();
   void send_refusal(const Error& error);
@@ -58,11 +66,9 @@ class Predecessor {
   uint32_t successor_process_id_ = 0;
   Message offer_message_;
   DescriptorList offer_descriptors_;
-  std::deque<VolumeIds> units_;  // That this process still owns, in the order of their attempts.
+  std::deque<Unit> units_;  // That this process still owns, in the order of their attempts.
   size_t remaining_attempt_count_ = 0;  // Of short drains.
-  bool is_draining_all_ = false;
   bool has_queued_last_unit_ = false;
-  Instant drain_deadline_;
   Error failure_{ErrorCode::kUnavailable, "the successor has exited"};
   Timer timer_{loop_};
   PeerChannel channel_;

@@ -145,6 +145,39 @@ def test_guest_survives_a_kill_while_it_is_paused(
         guest.execute_monitor_command("cont")
         wait_for_rounds(guest)
         wait_until(lambda: not has_alarm(cluster), "the alarm has ended")
+    guest.process.send_signal(signal.SIGSTOP)
+    cluster.kill_processes("gateway-0")
+    cluster.start_process("gateway-0")
+    wait_until(lambda: cluster.get_status()["gateways"][0]["state"] == "up", "it has registered")
+    assert_failure(cluster.run_command("volume", "detach", "disk", check=False), "is in use")
+
+
+@pytest.mark.parametrize("front_end", ["vhost-user", "nbd"])
+def test_guest_that_cannot_reconnect_survives_reloads(
+        cluster: Cluster, image: GuestImage, front_end: str) -> None:
+    path = cluster.query_json("volume", "show", "disk")["plain_vhost_user_socket"]
+    options = {
+        "vhost-user": ["-chardev", f"socket,id=disk0,path={path}",
+                       "-device", "vhost-user-blk-pci,chardev=disk0"],
+        "nbd": ["-blockdev", "driver=nbd,node-name=disk0,export=disk,server.type=unix,"
+                f"server.path={cluster.get_nbd_socket()}",
+                "-device", "virtio-blk-pci,drive=disk0,werror=report,rerror=report"]}[front_end]
+    with contextlib.closing(
+            Guest(image, "", [], False, ["-smp", "2", *MEMORY_OPTIONS, *options])) as guest:
+        start_load(guest)
+        for command in ["cont", "cont", "stop"] * 3:
+            guest.execute_monitor_command(command)
+            cluster.reload_gateway()
+            guest.execute_monitor_command("cont")
+            wait_for_rounds(guest)
+        if front_end == "vhost-user":
+            cluster.run_command("volume", "resize", "disk", "--size", 40 * MIB)
+            guest.run_command(f"until grep -x {40 * MIB // 512} /sys/block/vda/size; do :; done")
+        guest.run_command("! dmesg | grep -E 'I/O error|not a head'")
+        guest.process.terminate()
+        guest.process.wait()
+    cluster.run_command("volume", "detach", "disk")
+    assert cluster.run_command("volume", "attach", "disk", "--gateway", "gateway-0").stderr == ""
 
 
 def test_resize_discard_and_flush(cluster: Cluster, start_guest: StartGuest) -> None:
@@ -164,12 +197,16 @@ def test_resize_discard_and_flush(cluster: Cluster, start_guest: StartGuest) -> 
         "disk", b"x" * MIB + bytes(30 * MIB) + b"x" * MIB + bytes(14 * MIB) + b"y\n" * MIB)
 
 
-@pytest.mark.parametrize("is_gateway_restarted", [False, True])
+@pytest.mark.parametrize("event", ["none", "restart", "reload"])
 def test_migration_carries_all_read_data(
-        cluster: Cluster, start_guest: StartGuest, is_gateway_restarted: bool) -> None:
+        cluster: Cluster, start_guest: StartGuest, event: str) -> None:
     source = start_load(start_guest())
     with suspend_migration(cluster, source, start_guest) as destination:
-        if is_gateway_restarted:
+        if event == "reload":
+            cluster.reload_gateway("gateway-0")
+            cluster.reload_gateway("gateway-1")
+            wait_for_rounds(source, 100)
+        if event == "restart":
             cluster.kill_processes("gateway-0")
             cluster.start_process("gateway-0")
             wait_for_rounds(source)
@@ -200,6 +237,7 @@ def test_fenced_guest_never_writes_to_a_later_attachment(
     cluster.start_process("gateway-0")
     log_path = cluster.directory / "logs/gateway-0.log"
     wait_until(lambda: "refusing the client" in log_path.read_text(), "QEMU has reconnected")
+    cluster.reload_gateway()
     guest.execute_monitor_command("set-action", {"reboot": "reset"})
     guest.execute_monitor_command("system_reset")
     with pytest.raises((AssertionError, ConnectionError)):

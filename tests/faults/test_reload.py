@@ -253,11 +253,36 @@ def test_volumes_without_a_quorum_move_after_the_timeout(cluster: Cluster, load:
     assert all(len(client.connections) == 1 for client in load.clients if client.uses_vhost_user)
 
 
+def test_stalled_reader_and_rate_limit_pause_no_writer(cluster: Cluster, load: Load) -> None:
+    cluster.run_command("snapshot", "create", "--all", "base")
+    reader = NbdClient(cluster, "data@base")
+    for _ in range(4):
+        reader.handle.aio_pread(bytearray(VOLUME_BYTES), 0)
+    cluster.create_attached_volume("limited", MIB)
+    cluster.run_command("volume", "limit", "limited", "--iops", 1)
+    limited = NbdClient(cluster, "limited")
+    cookies = [limited.start_write(b"a" * 512, 0) for _ in range(100)]
+    reload = SteppedReload(cluster)
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(reload.finish_reload)
+        # That unit's long drain starts together with the reader's.
+        wait_until(lambda: reload.has_moved_client("limited") or result.done(), "it has moved")
+        load.wait_for_rounds()
+        assert not reload.has_moved_client("data")
+        assert result.result() == ""
+    for cookie in cookies:
+        limited.wait_for_reply(cookie)
+    assert load.count_reconnections() == 0
+
+
 def test_partial_requests_bitmaps_and_plain_names_survive(cluster: Cluster) -> None:
     for name in ("clean", "unclean"):
         cluster.create_attached_volume(name, MIB)
     NbdClient(cluster, "unclean").close_connection()
     cluster.run_command("snapshot", "create", "clean@base")
+    cluster.run_command("volume", "create", "detached", "--size", MIB)
+    cluster.run_command("snapshot", "create", "detached@base")
+    cluster.run_command("volume", "attach", "detached@base", "--gateway", "gateway-0")
     bitmap_reader = nbd.NBD()
     bitmap_reader.add_meta_context("qemu:dirty-bitmap:base")
     bitmap_reader.connect_uri(cluster.get_nbd_uri("clean"))

@@ -85,6 +85,27 @@ check_gateway_restart() {
   [[ $(stat -c %i "$socket") == "$inode" ]]
 }
 
+# One QEMU client that cannot reconnect writes across reloads, of which one fails.
+check_gateway_reload() {
+  local reply old_pid new_pid config=/etc/steadydisk/gateway.toml
+  coproc client { run_as_qemu stdbuf -oL qemu-io -f raw "$uri" 2>&1; }
+  for setting in '' 'nbd_socket = "/tmp/other"' '' ''; do
+    old_pid=$(systemctl show -P MainPID steadydisk-gateway)
+    echo "$setting" >>"$config"
+    systemctl reload steadydisk-gateway || [[ -n $setting ]]
+    sed -i '$d' "$config"
+    new_pid=$(systemctl show -P MainPID steadydisk-gateway)
+    echo "reload: $old_pid to $new_pid"
+    [[ -n $setting && $new_pid == "$old_pid" || -z $setting && $new_pid != "$old_pid" ]]
+    echo "write 0 1M" >&"${client[1]}"
+    read -r -t 300 reply <&"${client[0]}"
+    [[ $reply == *"1048576/1048576 bytes"* ]]
+    read -r reply <&"${client[0]}"
+  done
+  echo quit >&"${client[1]}"
+  wait
+}
+
 check_rolling_restart() {
   systemctl restart steadydisk-etcd steadydisk-manager steadydisk-exporter steadydisk-api
   wait_until is_healthy
@@ -124,8 +145,8 @@ configure_network() {
 }
 
 if [[ ! -d fleet ]]; then
-  for step in configure_network install_cluster check_io check_gateway_restart \
-    check_rolling_restart check_units; do
+  for step in configure_network install_cluster check_io check_gateway_reload \
+    check_gateway_restart check_rolling_restart check_units; do
     echo "$SECONDS s: $step"
     "$step"
   done

@@ -72,12 +72,30 @@ class Server final : public NbdServer {
     get_unix_listener().set_inherited(offer.is_nbd_listener_inherited());
   }
 
-  reload::VolumeIds drain_connections(const reload::VolumeIds& volume_ids) override {
+  reload::VolumeIds drain_connections(const reload::DrainSelection& selection) override {
     reload::VolumeIds busy_ids;
     for (auto& [id, session] : sessions_) {
-      reload::drain_session(session, volume_ids, busy_ids);
+      const uint64_t volume_id = session.get_volume_id();
+      const bool is_selected = selection.all_connection_ids.contains(volume_id) ||
+                               (!session.has_mutated() && selection.reader_ids.contains(volume_id));
+      session.set_draining(is_selected);
+      if (is_selected && !session.is_drained()) {
+        busy_ids.insert(volume_id);
+      }
     }
     return busy_ids;
+  }
+
+  void close_undrained_readers(const reload::VolumeIds& volume_ids) override {
+    for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+      const auto& [id, session] = *entry++;
+      if (volume_ids.contains(session.get_volume_id()) && !session.has_mutated() &&
+          !session.is_drained()) {
+        spdlog::warn("nbd: closing a connection (export={}): its replies delay a reload",
+                     session.get_export().name);
+        close_session(id);
+      }
+    }
   }
 
   void export_connections(const reload::VolumeIds& volume_ids, reload::Transfer& transfer,

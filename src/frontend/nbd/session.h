@@ -84,6 +84,7 @@ class Session {
 
   // As in reload::FrontEnd.
   bool is_in_handshake() const { return handshake_ != nullptr; }
+  bool has_mutated() const { return !handlers_.on_first_mutation; }
   uint64_t get_volume_id() const;
   void set_draining(bool is_draining);
   // True if it reads no input, and has sent the reply to every request that it has submitted.

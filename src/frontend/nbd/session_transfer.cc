@@ -56,7 +56,7 @@ void Session::export_connection(proto::reload::NbdConnection& state,
   state.set_is_read_only(export_.geometry.is_read_only);
   state.set_has_structured_replies(export_.has_structured_replies);
   state.mutable_contexts()->Add(export_.contexts.begin(), export_.contexts.end());
-  state.set_has_mutated(!handlers_.on_first_mutation);
+  state.set_has_mutated(has_mutated());
 
   std::string& input = *state.mutable_input();
   const auto append_input = [&](std::span<const std::byte> bytes, size_t missing_size) {

@@ -76,6 +76,9 @@ class FakeDirectory final : public VolumeDirectory {
                          : Result<>();
     }
     ExportToken get_token() const override { return token_; }
+    std::vector<ExportUse> list_uses() const override {
+      return {{.plain_name = "disk", .token = token_, .volume_id = 1}};
+    }
     bool has_ended() const override { return token_ != directory_.token; }
     bool is_migrating() const override { return directory_.is_migrating; }
     void subscribe_to_resize(Callback<> callback) override { on_resize = std::move(callback); }

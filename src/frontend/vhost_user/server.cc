@@ -59,10 +59,14 @@ Result<> Server::export_listeners(reload::Offer& offer, reload::DescriptorList& 
   return {};
 }
 
-reload::VolumeIds Server::drain_connections(const reload::VolumeIds& volume_ids) {
+reload::VolumeIds Server::drain_connections(const reload::DrainSelection& selection) {
   reload::VolumeIds busy_ids;
   for (auto& [export_name, session] : sessions_) {
-    reload::drain_session(*session, volume_ids, busy_ids);
+    const bool is_selected = selection.all_connection_ids.contains(session->get_volume_id());
+    session->set_draining(is_selected);
+    if (is_selected && !session->is_drained()) {
+      busy_ids.insert(session->get_volume_id());
+    }
   }
   return busy_ids;
 }

@@ -23,7 +23,7 @@ class Server final : public reload::FrontEnd {
   void set_suspended(bool is_suspended) override;
   bool are_listeners_idle() const override { return sockets_.is_idle() && !owners_.is_saving(); }
   Result<> export_listeners(reload::Offer& offer, reload::DescriptorList& descriptors) override;
-  reload::VolumeIds drain_connections(const reload::VolumeIds& volume_ids) override;
+  reload::VolumeIds drain_connections(const reload::DrainSelection& selection) override;
   void export_connections(const reload::VolumeIds& volume_ids, reload::Transfer& transfer,
                           reload::DescriptorList& descriptors) override;
   void import_listeners(const reload::Offer& offer, reload::DescriptorList& descriptors) override {

@@ -54,6 +54,7 @@ class GatewayController final : public reload::Core {
     return exports_.list_consistency_groups();
   }
   bool is_volume_drained(uint64_t id) const override { return exports_.is_volume_drained(id); }
+  void suspend_limits(uint64_t volume_id) override { exports_.suspend_limits(volume_id); }
   void export_volumes(const reload::VolumeIds& volume_ids, reload::Transfer& transfer) override {
     exports_.export_volumes(volume_ids, transfer);
   }

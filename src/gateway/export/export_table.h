@@ -69,6 +69,7 @@ class ExportTable {
   // As in reload::Core.
   std::vector<reload::VolumeIds> list_consistency_groups() const;
   bool is_volume_drained(uint64_t volume_id) const;
+  void suspend_limits(uint64_t volume_id);
   void export_volumes(const reload::VolumeIds& volume_ids, reload::Transfer& transfer);
   bool are_groups_loaded() const;
   void import_volumes(const reload::Transfer& transfer,

@@ -25,6 +25,13 @@ bool ExportTable::is_volume_drained(uint64_t volume_id) const {
   return entry == entries_.end() || !entry->second.session || entry->second.session->is_drained();
 }
 
+void ExportTable::suspend_limits(uint64_t volume_id) {
+  if (const auto entry = entries_.find(volume_id);
+      entry != entries_.end() && entry->second.session) {
+    entry->second.session->suspend_limits();
+  }
+}
+
 void ExportTable::export_volumes(const reload::VolumeIds& volume_ids, reload::Transfer& transfer) {
   for (const uint64_t volume_id : volume_ids) {
     if (volume_id == reload::kNoVolumeId) {
@@ -33,12 +40,12 @@ void ExportTable::export_volumes(const reload::VolumeIds& volume_ids, reload::Tr
     Entry& entry = entries_.at(volume_id);
     entry.is_owned = false;
     starting_volume_ids_.erase(volume_id);
+    proto::reload::Volume& state = *transfer.add_volumes();
+    state.set_volume_id(volume_id);
     const std::shared_ptr<VolumeSession> session = std::exchange(entry.session, nullptr);
     if (!session) {
       continue;
     }
-    proto::reload::Volume& state = *transfer.add_volumes();
-    state.set_volume_id(volume_id);
     state.set_token_handover_grant(entry.handover_grant);
     state.set_is_released(entry.is_released);
     if (const auto displaced = displaced_grants_.find(volume_id);
@@ -61,8 +68,11 @@ void ExportTable::import_volumes(const reload::Transfer& transfer,
   for (const proto::reload::Volume& state : transfer.volumes()) {
     const uint64_t volume_id = state.volume_id();
     Entry& entry = entries_.at(volume_id);
-    STEADYDISK_CHECK(entry.session && !entry.is_owned, "volume_id={}", volume_id);
+    STEADYDISK_CHECK(!entry.is_owned, "volume_id={}", volume_id);
     entry.is_owned = true;
+    if (!entry.session) {
+      continue;  // Only its snapshots are attached.
+    }
     if (state.token_handover_grant() != entry.handover_grant) {
       entry.handover_grant = state.token_handover_grant();
       found_handover_volume_ids_.insert(volume_id);
@@ -94,6 +104,9 @@ void ExportTable::acquire_volumes() {
   bool has_lost_clients = false;
   for (auto& [volume_id, entry] : entries_) {
     if (std::exchange(entry.is_owned, true)) {
+      if (entry.session) {
+        entry.session->apply_limits();
+      }
       continue;
     }
     has_lost_clients = true;

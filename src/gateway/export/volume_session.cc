@@ -39,9 +39,14 @@ void VolumeSession::update_assignment() {
   if (attachment_) {
     attachment_->update_assignment(header);
     handover_grant_ = std::max(handover_grant_, get_known_handover_grant(header));
-    requests_.set_limits(header.limits().iops(), header.limits().bytes_per_second());
+    apply_limits();
   }
   groups_.update_clients();
+}
+
+void VolumeSession::apply_limits() {
+  const proto::VolumeLimits& limits = assignment_->header.limits();
+  requests_.set_limits(limits.iops(), limits.bytes_per_second());
 }
 
 void VolumeSession::promote_standby() {

@@ -73,6 +73,8 @@ class VolumeSession final : public GroupClient::Owner {
 
   // True if its attachment has no transition to make, and no mutation is pending.
   bool is_drained() const;
+  void suspend_limits() { requests_.set_limits(0, 0); }
+  void apply_limits();
   // For a reload. The session must end after the first, and be new for the second.
   void export_state(proto::reload::Volume& state) const;
   void import_state(const proto::reload::Volume& state);
