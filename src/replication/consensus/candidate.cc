@@ -93,7 +93,7 @@ std::optional<Term> Candidate::handle_pre_vote_reply(const PreVoteReply& reply) 
     end_attempt(voter);
   } else if (have_all_answered(pre_votes_)) {
     end_attempt(best_hint_);
-  } else if (!pre_votes_[voter.id] && !reply.is_primary) {
+  } else if (!pre_votes_[voter.id]) {
     release_requests_soon();
   }
   return std::nullopt;
@@ -144,13 +144,15 @@ void Candidate::handle_vote_reply(const VoteReply& reply) {
   if (!has_quorum(votes_, true) &&
       ((reply.has_better_log && voter != replaced_primary_) || have_all_answered(votes_))) {
     end_attempt(best_hint_);
-  } else if (!has_quorum(votes_, true) && voter != replaced_primary_) {
+  } else if (!has_quorum(votes_, true) &&
+             (voter != replaced_primary_ || !have_all_answered(pre_votes_))) {
     release_requests_soon();
   }
 }
 
-// The voter that has not answered is probably the failed primary, and the one that refused may be
-// a rival candidate. The client should not wait for the timeout, though a late answer still counts.
+// The voter that has not answered has probably failed. The one that refused may be a rival
+// candidate, or a primary that was only slow. The client should not wait for the timeout, though a
+// late answer still counts.
 void Candidate::release_requests_soon() {
   timeout_timer_.start(kRefusalGracePeriod, [this] {
     count_rare_path<"replication.takeover_contested">();
