@@ -25,6 +25,9 @@ void run_overload(Report& report, const BenchOptions& options);
 void run_gray(Report& report, const BenchOptions& options);
 void run_large(Report& report, const BenchOptions& options);
 void run_export(Report& report, const BenchOptions& options);
+void run_backup(Report& report, const BenchOptions& options);
+void run_backup_speed(Report& report, const BenchOptions& options);
+void run_backup_fleet(Report& report, const BenchOptions& options);
 void run_restart(Report& report, const BenchOptions& options);
 void run_reload(Report& report, const BenchOptions& options);
 void run_pacing(Report& report, const BenchOptions& options);
@@ -40,7 +43,7 @@ struct Scenario {
   bool has_storm_fault;  // Whether is_victim_slow and pauses_second_node apply.
 };
 
-inline constexpr std::array<Scenario, 22> kScenarios = {{
+inline constexpr std::array<Scenario, 25> kScenarios = {{
     {"storm", "Lose a node, snapshot every disk and delete the older snapshots", run_storm, true},
     {"storm-disk", "The storm on the real disk, with 6 nodes", run_storm_disk, true},
     {"failover", "The longest write when a node dies, pauses or hangs", run_failover, false},
@@ -58,6 +61,9 @@ inline constexpr std::array<Scenario, 22> kScenarios = {{
     {"gray", "Latency while one node has a bad link or little CPU time", run_gray, false},
     {"large", "The rebuild of groups of 1.5 GiB, beside two 64 TiB volumes", run_large, false},
     {"export", "Latency while four exports run at full speed", run_export, false},
+    {"backup", "Latency while every disk is backed up each minute", run_backup, false},
+    {"backup-speed", "One backup and restore, against export and import", run_backup_speed, false},
+    {"backup-fleet", "The backups of 12,000 disks, and their pruning", run_backup_fleet, false},
     {"restart", "Latency while the nodes restart one after another", run_restart, false},
     {"reload", "Latency while each gateway hands its clients to a new process", run_reload, false},
     {"pacing", "The rebuild rate while the load changes in steps", run_pacing, false},

@@ -75,6 +75,8 @@ def assert_cluster_removed(directory):
     (["hot"], "with_hot_disk", True),
     (["overload"], "node_dead", False),
     (["export"], "with_exports", True),
+    (["backup"], "with_backups", True),
+    (["backup-fleet"], "with_backups", True),
     (["restart"], "restarts", True),
     (["reload"], "reloads", True),
     (["pacing"], "load_200", False),
@@ -90,6 +92,13 @@ def test_scenario_verifies_its_data(directory, arguments, expected_phase, has_sn
     assert phase["iops"] > 0
     assert report["setup"]["tls"]
     assert_cluster_removed(directory)
+
+
+def test_backup_speed_verifies_its_restore(directory):
+    with start_bench("backup-speed", "--scale", "0.01", "--directory", directory) as bench:
+        report = read_report(bench, expected_status=0)
+    assert report["correctness"]["verified_snapshot_bytes"] > 0
+    assert report["measurements"]["restore_mb_per_second"] > 0
 
 
 def test_storm_options_select_load_transport_and_baselines(directory):

@@ -284,13 +284,26 @@ ClusterRun::PendingRequest ClusterRun::begin_deleting_snapshots(const std::strin
   return begin_request(request);
 }
 
+std::vector<std::string> ClusterRun::redirect_snapshots(const std::string& name,
+                                                        const std::string& volume_prefix) {
+  std::vector<std::string> volumes;
+  for (SnapshotRecord& snapshot : unopened_snapshots_) {
+    if (snapshot.name == name) {
+      snapshot.volume_prefix = volume_prefix;
+      volumes.push_back(format_volume_name(snapshot.disk_index));
+    }
+  }
+  return volumes;
+}
+
 DiskRange ClusterRun::open_snapshots() {
   std::vector<SnapshotRecord> snapshots = std::exchange(unopened_snapshots_, {});
   std::vector<std::pair<uint32_t, std::string>> exports;
   exports.reserve(snapshots.size());
   for (const SnapshotRecord& snapshot : snapshots) {
-    exports.emplace_back(snapshot.disk_index,
-                         format_volume_name(snapshot.disk_index) + "@" + snapshot.name);
+    exports.emplace_back(
+        snapshot.disk_index,
+        snapshot.volume_prefix + format_volume_name(snapshot.disk_index) + "@" + snapshot.name);
   }
   const std::vector<std::string> uris = attach_exports(exports);
   DiskRange disks{.first_index = get_generator().get_disk_count()};

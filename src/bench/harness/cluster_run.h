@@ -35,6 +35,7 @@ class ClusterRun : public LoadRun {
   ClientConfig get_client_config() const {
     return cluster_ ? cluster_->get_client_config() : ClientConfig();
   }
+  const std::filesystem::path& get_directory() const { return directory_; }
   StatusSample get_latest_sample() const;
   proto::ClusterStatus get_latest_status() const;
   // Cumulative, over the processes with `role`.
@@ -52,6 +53,10 @@ class ClusterRun : public LoadRun {
   PendingRequest begin_request(proto::AdminRequest request);
   // Returns the request's seconds.
   double await_request(const PendingRequest& request);
+  // Returns the volumes whose snapshot `name` was selected for verification. That then reads the
+  // snapshot of each one's copy, whose name starts with `volume_prefix`.
+  std::vector<std::string> redirect_snapshots(const std::string& name,
+                                              const std::string& volume_prefix);
   // Connects the snapshots that were selected for verification, and returns them as disks.
   DiskRange open_snapshots();
 
@@ -78,6 +83,7 @@ class ClusterRun : public LoadRun {
     uint32_t disk_index;
     std::string name;
     VersionBounds bounds;
+    std::string volume_prefix;
   };
 
   void start_cluster();

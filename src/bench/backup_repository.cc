@@ -1,0 +1,82 @@
+#include "bench/backup_repository.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "admin/blocking_admin.h"
+#include "posix/files.h"
+
+namespace steadydisk::bench {
+
+BackupRepository::BackupRepository(ClusterRun& run) : run_(run) {
+  const std::filesystem::path directory = std::filesystem::absolute(run.get_directory() / kName);
+  if (run.is_aborted() || !run.check_result(create_private_directory(directory))) {
+    return;
+  }
+  proto::AdminRequest request;
+  proto::Repository& repository = *request.mutable_change_repositories()->mutable_add();
+  repository.set_name(kName);
+  repository.set_url("file://" + directory.string());
+  send_request(request);
+}
+
+proto::AdminReply BackupRepository::send_request(const proto::AdminRequest& request) {
+  if (run_.is_aborted()) {
+    return {};
+  }
+  const Result<proto::AdminReply> reply = send_admin_request(run_.get_client_config(), request);
+  return run_.check_result(reply) ? *reply : proto::AdminReply();
+}
+
+BatchSummary BackupRepository::run_jobs(proto::StartJobs start) {
+  const Instant start_time = get_time();
+  start.set_repository(kName);
+  proto::AdminRequest request;
+  *request.mutable_start_jobs() = std::move(start);
+  proto::JobBatch batch = send_request(request).job_listing().batch();
+  request.mutable_list_jobs()->set_batch_id(batch.id());
+  run_.begin_step(fmt::format("{} jobs of kind {}", batch.job_count(), batch.kind()));
+  while (!run_.is_aborted() && batch.succeeded_count() < batch.job_count()) {
+    if (!batch.errors().empty()) {
+      run_.abort_run(batch.errors(0));
+    }
+    run_.sleep_until(get_time() + std::clamp<Duration>((get_time() - start_time) / 50, 5ms, 500ms));
+    batch = send_request(request).job_listing().batch();
+  }
+  if (run_.is_aborted()) {
+    return {};
+  }
+  return {to_seconds(get_time() - start_time),
+          static_cast<double>(batch.totals().data_bytes()) / 1e6, batch.totals().backup_count()};
+}
+
+BatchSummary BackupRepository::create_backups(const std::string& snapshot,
+                                              const std::vector<std::string>& volumes) {
+  proto::StartJobs start;
+  for (const std::string& volume : volumes) {
+    proto::BackupSelection& selection = *start.mutable_backups()->add_snapshots();
+    selection.set_volume(volume);
+    selection.set_snapshot(snapshot);
+  }
+  return run_jobs(std::move(start));
+}
+
+BatchSummary BackupRepository::restore_snapshots(const std::string& snapshot,
+                                                 const std::vector<std::string>& volumes) {
+  proto::StartJobs start;
+  for (const std::string& volume : volumes) {
+    proto::StartJobs::Restore& restore = *start.mutable_restores()->add_restores();
+    restore.set_target(kRestoredPrefix + volume);
+    restore.mutable_job()->mutable_source()->set_volume(volume);
+    restore.mutable_job()->mutable_source()->set_snapshot(snapshot);
+  }
+  return run_jobs(std::move(start));
+}
+
+proto::BackupStatus BackupRepository::fetch_status() {
+  proto::AdminRequest request;
+  request.mutable_get_status()->set_with_backups(true);
+  return send_request(request).status().backups();
+}
+
+}  // namespace steadydisk::bench
