@@ -113,6 +113,15 @@ TEST_F(NodePolicyTest, BackupRoleOnlyReadsSnapshots) {
   EXPECT_FALSE(is_permitted(make_commit(Mutation{})));
 }
 
+TEST_F(NodePolicyTest, WorkerNeedsATicketOfItsOwn) {
+  peer.role = PeerRole::kWorker;
+  EXPECT_FALSE(is_permitted(make_read(0, 7)));
+  EXPECT_FALSE(is_permitted(issue_ticket(peer.name, 3)));
+  ASSERT_TRUE(is_permitted(issue_ticket(get_ticket_holder(peer), 0)));
+  EXPECT_TRUE(is_permitted(make_read(0, 7)));
+  EXPECT_FALSE(is_permitted(make_commit(Mutation{})));
+}
+
 TEST_F(NodePolicyTest, OtherRoles) {
   for (const PeerRole role : {PeerRole::kAdmin, PeerRole::kManager}) {
     peer.role = role;

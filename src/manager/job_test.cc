@@ -1,0 +1,199 @@
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "manager/manager_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Runs nothing: the test finishes its attempts.
+class FakeWorker {
+ public:
+  FakeWorker(SimulatedWorld& world, const std::string& name, std::vector<std::string> addresses)
+      : process(world, name),
+        timer_(process.get_runtime().loop),
+        link_(process.get_runtime(), std::move(addresses),
+              {[this] { send_heartbeat(); },
+               [this](const proto::FromManager& message) {
+                 apply_update(message.worker_update());
+               }}) {}
+
+  void finish_attempt(uint64_t attempt_id, proto::JobResult result = {}) {
+    for (const proto::JobVolume& volume : jobs.at(attempt_id).volumes()) {
+      (*result.mutable_backup_job_numbers())[volume.lineage()] = volume.job_number();
+    }
+    results_[attempt_id] = result;
+    send_heartbeat();
+  }
+
+  SimulatedProcess process;
+  std::map<uint64_t, proto::Job> jobs;  // By attempt id.
+
+ private:
+  void apply_update(const proto::WorkerUpdate& update) {
+    for (const proto::JobAssignment& assignment : update.assignments()) {
+      EXPECT_TRUE(assigned_ids_.insert(assignment.attempt_id()).second);
+      jobs[assignment.attempt_id()] = assignment.job();
+    }
+    for (const uint64_t id : update.released_attempt_ids()) {
+      jobs.erase(id);
+    }
+  }
+
+  void send_heartbeat() {
+    proto::ToManager message;
+    proto::WorkerHeartbeat& heartbeat = *message.mutable_worker_heartbeat();
+    heartbeat.set_name(process.get_name());
+    heartbeat.set_slot_count(2);
+    for (const auto& [id, job] : jobs) {
+      proto::WorkerHeartbeat::Attempt& attempt = *heartbeat.add_attempts();
+      attempt.set_id(id);
+      if (results_.contains(id)) {
+        *attempt.mutable_result() = results_[id];
+      }
+    }
+    link_.send(message);
+    timer_.start(1s, [this] { send_heartbeat(); });
+  }
+
+  std::set<uint64_t> assigned_ids_;
+  std::map<uint64_t, proto::JobResult> results_;
+  Timer timer_;
+  ManagerLink link_;
+};
+
+class JobTest : public ManagerTest {
+ protected:
+  void SetUp() override {
+    start_cluster(3);
+    create_volumes(4);
+    for (const std::string name : {"a", "b"}) {
+      ASSERT_EQ(get_failure("create_snapshots { snapshot: '" + name + "' }"), "");
+    }
+    start_request("change_repositories { add { name: 'r' url: 'file:///r' } }");
+    worker_.finish_attempt(wait_for_attempt().first);
+    ASSERT_FALSE(wait_for_reply().has_failure());
+    world_.run_for(100ms);
+  }
+
+  uint64_t start_backups(const std::string& selections) {
+    return run_request("start_jobs { repository: 'r' backups {" + selections + "} }")
+        .job_listing()
+        .batch()
+        .id();
+  }
+  proto::JobBatch get_batch(uint64_t id) {
+    return run_request(fmt::format("list_jobs {{ batch_id: {} }}", id)).job_listing().batch();
+  }
+  // Expects exactly one.
+  std::pair<uint64_t, proto::Job> wait_for_attempt() {
+    world_.run_for(100ms);
+    EXPECT_TRUE(world_.run_until([&] { return !worker_.jobs.empty(); }, 10min));
+    EXPECT_THAT(worker_.jobs, SizeIs(1));
+    return worker_.jobs.empty() ? std::pair<const uint64_t, proto::Job>() : *worker_.jobs.begin();
+  }
+  static proto::JobResult make_failed_result(ErrorCode code) {
+    proto::JobResult result;
+    result.set_error_code(static_cast<uint32_t>(code));
+    return result;
+  }
+
+  FakeWorker worker_{world_, "worker", addresses_};
+};
+
+TEST_F(JobTest, JobsOfALineageRunInOrderAndOnlyASuccessBecomesTheBase) {
+  start_backups(
+      "snapshots { volume: 'v0' snapshot: 'b' } snapshots { volume: 'v0' snapshot: 'a' }");
+  const auto failed = wait_for_attempt();
+  worker_.finish_attempt(failed.first, make_failed_result(ErrorCode::kUnavailable));
+  const auto full = wait_for_attempt();
+  EXPECT_EQ(full.second.volumes(0).snapshot(), "a");
+  EXPECT_EQ(full.second.volumes(0).base_snapshot(), "");
+  EXPECT_GT(full.second.volumes(0).job_number(), failed.second.volumes(0).job_number());
+  worker_.finish_attempt(full.first);
+  const proto::JobVolume increment = wait_for_attempt().second.volumes(0);
+  EXPECT_EQ(increment.base_snapshot(), "a");
+  EXPECT_EQ(increment.base_job_number(), full.second.volumes(0).job_number());
+  EXPECT_THAT(get_failure("delete_snapshots { names { volume: 'v0' snapshot: 'a' } }"),
+              HasSubstr("an unfinished backup"));
+}
+
+TEST_F(JobTest, AttemptsSpreadOverWorkersAndOutliveTheLeaderButNotTheirWorker) {
+  FakeWorker other(world_, "other", addresses_);
+  world_.run_for(1s);
+  const uint64_t batch_id = start_backups("snapshots { snapshot: 'a' }");
+  world_.run_for(1s);
+  ASSERT_THAT(other.jobs, SizeIs(2));
+  const uint64_t first_id = worker_.jobs.begin()->first;
+  restart_manager();
+  world_.run_for(1min);
+  ASSERT_TRUE(worker_.jobs.contains(first_id));
+  other.process.crash();
+  for (int index = 0; index < 4; ++index) {
+    world_.run_for(20s);
+    ASSERT_FALSE(worker_.jobs.empty());
+    worker_.finish_attempt(worker_.jobs.begin()->first);
+  }
+  world_.run_for(1s);
+  restart_manager();
+  EXPECT_EQ(get_batch(batch_id).succeeded_count(), 4);
+  EXPECT_THAT(worker_.jobs, IsEmpty());
+}
+
+TEST_F(JobTest, JobNumbersRiseAboveThoseInTheRepository) {
+  constexpr uint64_t kHighestNumber = uint64_t{1} << 50;
+  start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+  const auto fenced = wait_for_attempt();
+  proto::JobResult result = make_failed_result(ErrorCode::kFenced);
+  (*result.mutable_highest_job_numbers())[fenced.second.volumes(0).lineage()] = kHighestNumber;
+  worker_.finish_attempt(fenced.first, result);
+  EXPECT_GT(wait_for_attempt().second.volumes(0).job_number(), kHighestNumber);
+}
+
+TEST_F(JobTest, AttemptPermitsOnlyReadsOfItsVolumesWhileItRuns) {
+  const uint64_t batch_id = start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+  const std::string prefix = fmt::format("job_attempt_id: {} ", wait_for_attempt().first);
+  EXPECT_EQ(get_failure(prefix + "access_snapshots { volume: 'v0' }"), "");
+  for (const char* body : {"access_snapshots { volume: 'v1' }", "change_import { volume: 'v0' }",
+                           "create_volumes { names: 'new' size_bytes: 4096 }"}) {
+    EXPECT_THAT(get_failure(prefix + body), HasSubstr("permission denied"));
+  }
+  ASSERT_EQ(get_failure(fmt::format("cancel_jobs {{ batch_id: {} }}", batch_id)), "");
+  EXPECT_THAT(get_failure(prefix + "access_snapshots { volume: 'v0' }"),
+              HasSubstr("no running attempt"));
+}
+
+TEST_F(JobTest, UnreachableRepositoryEndsABatch) {
+  const uint64_t batch_id = start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_EQ(get_batch(batch_id).failed_count(), 0);
+    worker_.finish_attempt(wait_for_attempt().first, make_failed_result(ErrorCode::kUnavailable));
+  }
+  world_.run_for(1s);
+  EXPECT_EQ(get_batch(batch_id).failed_count(), 1);
+}
+
+TEST_F(JobTest, WaitingPruneFollowsARaisedKeepCount) {
+  const auto set_schedule = [&](int keep_count) {
+    return get_failure(fmt::format(
+        "change_schedules {{ set_schedule {{ name: 's' volumes: 'v0' interval_seconds: 60 "
+        "keep_count: 1 repository: 'r' backup_keep_count: {} }} }}",
+        keep_count));
+  };
+  ASSERT_EQ(set_schedule(1), "");
+  worker_.finish_attempt(wait_for_attempt().first);
+  const auto prune = wait_for_attempt();
+  EXPECT_EQ(prune.second.prune().keep_count(), 1);
+  ASSERT_EQ(set_schedule(5), "");
+  worker_.finish_attempt(prune.first, make_failed_result(ErrorCode::kNoSpace));
+  EXPECT_EQ(wait_for_attempt().second.prune().keep_count(), 5);
+}
+
+}  // namespace
+}  // namespace steadydisk

@@ -1,0 +1,61 @@
+#include "worker/retention.h"
+
+#include <gmock/gmock.h>
+
+#include <string>
+
+namespace steadydisk::worker {
+namespace {
+
+using repository::BackupHeader;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint64_t kNowUnixSeconds = 1000;
+
+BackupHeader make_header(uint64_t job_number, uint64_t snapshot_unix_seconds) {
+  const std::string name = std::to_string(snapshot_unix_seconds);
+  return {{"l", job_number},
+          {.name = name, .identity = name, .created_unix_seconds = snapshot_unix_seconds}};
+}
+
+class RetentionTest : public testing::Test {
+ protected:
+  std::set<uint64_t> select_removals(uint32_t keep_count) {
+    job_.mutable_prune()->set_keep_count(keep_count);
+    return select_removed_backups(job_, volume_, listing_, kNowUnixSeconds);
+  }
+
+  proto::Job job_;
+  proto::JobVolume volume_;
+  repository::BackupListing listing_{{make_header(1, 10), make_header(2, 30), make_header(3, 20)}};
+};
+
+TEST_F(RetentionTest, KeepsTheNewestSnapshotsAndNotTheNewestJobs) {
+  EXPECT_THAT(select_removals(1), ElementsAre(1, 3));
+  EXPECT_THAT(select_removals(4), IsEmpty());
+}
+
+TEST_F(RetentionTest, DuplicatesAndUnusableBackupsDisplaceNone) {
+  listing_.backups.push_back(make_header(4, 30));
+  listing_.unusable_backups = {{{"l", 5}, {ErrorCode::kCorruption, ""}, make_header(5, 40)}};
+  EXPECT_THAT(select_removals(2), ElementsAre(1));
+}
+
+TEST_F(RetentionTest, SparesTheBaseLockedBackupsAndUnreadableManifests) {
+  volume_.set_base_job_number(3);
+  listing_.backups[0].retain_until_unix_seconds = kNowUnixSeconds + 1;
+  listing_.unusable_backups = {{{"l", 4}, {ErrorCode::kUnsupportedVersion, ""}}};
+  EXPECT_THAT(select_removals(1), IsEmpty());
+  EXPECT_THAT(select_removals(0), ElementsAre(2, 3));
+}
+
+TEST_F(RetentionTest, ScheduleCountsAndRemovesOnlyItsOwnBackups) {
+  job_.set_schedule("s");
+  listing_.backups[0].snapshot.schedule = listing_.backups[2].snapshot.schedule = "s";
+  listing_.backups.push_back(make_header(4, 5));
+  EXPECT_THAT(select_removals(1), ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace steadydisk::worker
