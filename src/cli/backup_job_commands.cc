@@ -121,10 +121,10 @@ Result<> run_prune(const CommandContext& context, const JobArguments& arguments)
       !added) {
     return added;
   }
+  const bool names_backup = std::ranges::any_of(prunes.selections(), [](const auto& selection) {
+    return !selection.snapshot().empty() || !selection.id().empty();
+  });
   if (arguments.keep_count) {
-    const bool names_backup = std::ranges::any_of(prunes.selections(), [](const auto& selection) {
-      return !selection.snapshot().empty() || !selection.id().empty();
-    });
     if (names_backup || (*arguments.keep_count == 0 && arguments.names.empty())) {
       return make_error(ErrorCode::kInvalidArgument,
                         "--keep applies to volumes and not to single backups, and --keep 0 only to "
@@ -132,7 +132,7 @@ Result<> run_prune(const CommandContext& context, const JobArguments& arguments)
     }
     prunes.set_keep_count(*arguments.keep_count);
   }
-  return run_jobs(context, arguments, start);
+  return run_jobs(context, arguments, start, /*needs_match=*/names_backup);
 }
 
 // Joins all pages, and sorts the backups by volume and time.

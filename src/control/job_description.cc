@@ -1,6 +1,8 @@
 #include "control/job_description.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <span>
 
@@ -22,7 +24,19 @@ std::string make_lineage_prefix(const std::string& volume_name) {
   return fmt::format("{:016x}-", compute_hash(std::as_bytes(std::span(volume_name))));
 }
 
-std::string make_shard_prefix(uint32_t shard) { return fmt::format("{:02x}", shard); }
+std::string make_id_prefix(const proto::BackupSelection& selection, uint32_t shard) {
+  if (!selection.id().empty()) {
+    return split_backup_id(selection.id()).first + "/";
+  }
+  return is_sharded(selection) ? fmt::format("{:02x}", shard)
+                               : make_lineage_prefix(selection.volume());
+}
+
+std::pair<std::string, uint64_t> split_backup_id(const std::string& id) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(id, absl::MaxSplits('/', 1));
+  uint64_t number = 0;
+  return {parts.first, absl::SimpleAtoi(parts.second, &number) ? number : 0};
+}
 
 std::string get_job_kind(const proto::Job& job) {
   const auto* field = proto::Job::descriptor()->FindFieldByNumber(job.kind_case());

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <utility>
 
 #include "base/result.h"
 #include "base/time.h"
@@ -20,7 +21,10 @@ inline constexpr size_t kQuerySlotCount = 4;
 // backups, and the first two digits split a repository into even shards.
 inline constexpr uint32_t kShardCount = 256;
 std::string make_lineage_prefix(const std::string& volume_name);
-std::string make_shard_prefix(uint32_t shard);
+// The ids of the selected backups start with it. `shard` counts only if is_sharded(selection).
+std::string make_id_prefix(const proto::BackupSelection& selection, uint32_t shard);
+// Returns the lineage and the job number, which is zero if it is malformed.
+std::pair<std::string, uint64_t> split_backup_id(const std::string& id);
 
 inline bool is_query(const proto::Job& job) { return job.has_list() || job.has_initialize(); }
 // Without a volume or an id, it covers all shards.

@@ -146,6 +146,21 @@ TEST_F(JobTest, AttemptsSpreadOverWorkersAndOutliveTheLeaderButNotTheirWorker) {
   EXPECT_THAT(worker_.jobs, IsEmpty());
 }
 
+TEST_F(JobTest, IncrementIsRepeatedInFullIfItsBaseTurnsOutDamagedMeanwhile) {
+  start_backups(
+      "snapshots { volume: 'v0' snapshot: 'a' } snapshots { volume: 'v0' snapshot: 'b' }");
+  worker_.finish_attempt(wait_for_attempt().first);
+  const auto increment = wait_for_attempt();
+  run_request("start_jobs { repository: 'r' verifications { selections { volume: 'v0' } } }");
+  world_.run_for(1s);
+  const auto verification = *worker_.jobs.rbegin();
+  proto::JobResult result = make_failed_result(ErrorCode::kCorruption);
+  *result.mutable_damaged_backup_ids() = verification.second.verify().expected_ids();
+  worker_.finish_attempt(verification.first, result);
+  worker_.finish_attempt(increment.first);
+  EXPECT_EQ(wait_for_attempt().second.volumes().at(0).base_snapshot(), "");
+}
+
 TEST_F(JobTest, JobNumbersRiseAboveThoseInTheRepository) {
   constexpr uint64_t kHighestNumber = uint64_t{1} << 50;
   start_backups("snapshots { volume: 'v0' snapshot: 'a' }");

@@ -18,19 +18,6 @@ bool has_selected_id(const proto::BackupSelection& selection, const repository::
   return selection.id().empty() || selection.id() == repository::format_job_id(id);
 }
 
-Result<std::string> make_id_prefix(const proto::BackupSelection& selection, uint32_t shard) {
-  if (selection.id().empty()) {
-    return is_sharded(selection) ? make_shard_prefix(shard)
-                                 : make_lineage_prefix(selection.volume());
-  }
-  const std::string lineage = selection.id().substr(0, selection.id().find('/'));
-  if (!repository::is_valid_identifier(lineage)) {
-    return make_error(ErrorCode::kInvalidArgument, "id='{}' is not that of a backup",
-                      selection.id());
-  }
-  return lineage + "/";
-}
-
 }  // namespace
 
 bool is_selected(const proto::BackupSelection& selection, const BackupHeader& header) {
@@ -45,8 +32,7 @@ bool is_uncommitted(const UnusableBackup& backup) {
 
 Result<BackupListing> select_backups(repository::ObjectStore& store,
                                      const proto::BackupSelection& selection, uint32_t shard) {
-  return make_id_prefix(selection, shard)
-      .and_then([&](const std::string& prefix) { return repository::list_backups(store, prefix); })
+  return repository::list_backups(store, make_id_prefix(selection, shard))
       .map([&](BackupListing listing) {
         std::erase_if(listing.backups,
                       [&](const BackupHeader& header) { return !is_selected(selection, header); });
@@ -67,6 +53,30 @@ void remove_duplicates(std::vector<BackupHeader>& backups) {
   std::erase_if(backups, [&](const BackupHeader& header) {
     return newest_numbers[{header.id.lineage, header.snapshot.identity}] != header.id.number;
   });
+}
+
+Result<> check_single_snapshot(const BackupListing& listing,
+                               const proto::BackupSelection& selection) {
+  std::map<std::string, std::string> ids_by_identity;
+  const auto add_if_selected = [&](const BackupHeader& header) {
+    if (is_selected(selection, header)) {
+      ids_by_identity[header.snapshot.identity] = repository::format_job_id(header.id);
+    }
+  };
+  std::ranges::for_each(listing.backups, add_if_selected);
+  for (const UnusableBackup& backup : listing.unusable_backups) {
+    if (backup.header) {
+      add_if_selected(*backup.header);
+    }
+  }
+  if (ids_by_identity.size() <= 1) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "different snapshots have had the name '{}', such as those of the backups {} "
+                    "and {}; select one with --id",
+                    format_selection(selection), ids_by_identity.begin()->second,
+                    ids_by_identity.rbegin()->second);
 }
 
 Error explain_empty_listing(const BackupListing& listing, const proto::BackupSelection& selection) {

@@ -20,6 +20,10 @@ Result<repository::BackupListing> select_backups(repository::ObjectStore& store,
 // A repeated attempt can back a snapshot up twice. This keeps the newest copy in each lineage.
 void remove_duplicates(std::vector<repository::BackupHeader>& backups);
 
+// Fails if `selection` matches backups of different snapshots. An unusable one counts too.
+Result<> check_single_snapshot(const repository::BackupListing& listing,
+                               const proto::BackupSelection& selection);
+
 // The error for a `listing` without a usable backup.
 Error explain_empty_listing(const repository::BackupListing& listing,
                             const proto::BackupSelection& selection);

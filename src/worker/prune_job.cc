@@ -4,6 +4,7 @@
 #include "repository/group_commit.h"
 #include "repository/prune.h"
 #include "worker/attempt.h"
+#include "worker/backup_selection.h"
 #include "worker/retention.h"
 
 namespace steadydisk::worker {
@@ -15,6 +16,11 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume,
   const auto listing = repository::list_backups(attempt.store, volume.lineage() + "/");
   if (!listing) {
     return tl::unexpected(listing.error());
+  }
+  for (const proto::BackupSelection& removal : attempt.get_job().prune().removals()) {
+    if (Result<> unambiguous = check_single_snapshot(*listing, removal); !unambiguous) {
+      return unambiguous;
+    }
   }
   const std::set<uint64_t> numbers =
       select_removed_backups(attempt.get_job(), volume, *listing, attempt.start_unix_seconds);

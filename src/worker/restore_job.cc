@@ -1,6 +1,5 @@
 #include "backup/snapshot_reader.h"
 #include "backup/stream_import.h"
-#include "control/job_description.h"
 #include "worker/attempt.h"
 #include "worker/backup_selection.h"
 #include "worker/stream_conversion.h"
@@ -17,24 +16,9 @@ Result<BackupReader> open_source(repository::ObjectStore& store,
         if (listing.backups.empty()) {
           return tl::unexpected(explain_empty_listing(listing, source));
         }
-        const repository::BackupHeader& newest = listing.backups.back();
-        // A damaged backup may be the one that the name was meant to select.
-        std::vector<repository::BackupHeader> candidates = listing.backups;
-        for (const repository::UnusableBackup& backup : listing.unusable_backups) {
-          if (backup.header) {
-            candidates.push_back(*backup.header);
-          }
-        }
-        for (const repository::BackupHeader& other : candidates) {
-          if (other.snapshot.identity != newest.snapshot.identity) {
-            return make_error(ErrorCode::kFailedPrecondition,
-                              "different snapshots have had the name '{}', such as those of the "
-                              "backups {} and {}; select one with --id",
-                              format_selection(source), repository::format_job_id(other.id),
-                              repository::format_job_id(newest.id));
-          }
-        }
-        return BackupReader::open_backup(store, newest.id);
+        return check_single_snapshot(listing, source).and_then([&] {
+          return BackupReader::open_backup(store, listing.backups.back().id);
+        });
       });
 }
 
@@ -60,7 +44,14 @@ Result<> import_backup(Attempt& attempt, const backup::Environment& environment,
           .and_then([&] { return visitor(convert_run(run, snapshot.size_bytes)); });
     };
     return repository::consume_runs(*reader.read_contents({0, snapshot.get_block_count()}),
-                                    visit_run);
+                                    visit_run)
+        .map_error([&](const Error& error) {
+          if (error.code == ErrorCode::kCorruption) {
+            attempt.result.add_damaged_backup_ids(
+                repository::format_job_id(reader.get_manifest().header.id));
+          }
+          return error;
+        });
   };
   const Result<uint64_t> imported =
       backup::import_records(environment, header, produce_records, target);

@@ -1,6 +1,8 @@
 #include <spdlog/spdlog.h>
 
 #include <optional>
+#include <set>
+#include <string>
 
 #include "control/job_description.h"
 #include "worker/attempt.h"
@@ -28,7 +30,6 @@ Result<> run_verification(Attempt& attempt) {
   if (!listing) {
     return tl::unexpected(listing.error());
   }
-  remove_duplicates(listing->backups);
   std::optional<Error> first_error;
   const auto record_damage = [&](const repository::JobId& backup_id, const Error& error) {
     const std::string id = repository::format_job_id(backup_id);
@@ -37,11 +38,26 @@ Result<> run_verification(Attempt& attempt) {
     attempt.result.add_damaged_backup_ids(id);
     first_error = first_error.value_or(damage);
   };
+  std::set<std::string> missing_ids(job.expected_ids().begin(), job.expected_ids().end());
+  for (const repository::BackupHeader& header : listing->backups) {
+    missing_ids.erase(repository::format_job_id(header.id));
+  }
   for (const repository::UnusableBackup& backup : listing->unusable_backups) {
-    if (!is_uncommitted(backup)) {
+    if (missing_ids.erase(repository::format_job_id(backup.id)) > 0 || !is_uncommitted(backup)) {
       record_damage(backup.id, backup.error);
     }
   }
+  for (const std::string& id : missing_ids) {
+    const auto [name, number] = split_backup_id(id);
+    const auto lineage = repository::Lineage::load_lineage(attempt.store, name);
+    if (!lineage) {
+      return tl::unexpected(lineage.error());
+    }
+    if (!lineage->get_pruned_jobs().contains(number)) {
+      record_damage({name, number}, {ErrorCode::kCorruption, "its manifest is missing"});
+    }
+  }
+  remove_duplicates(listing->backups);
   for (size_t index = 0; index < listing->backups.size(); ++index) {
     const repository::BackupHeader& header = listing->backups[index];
     Result<> verified = read_backup(attempt, header, index, listing->backups.size());

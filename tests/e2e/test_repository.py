@@ -176,8 +176,7 @@ def test_damage_is_reported_and_the_next_backup_is_full(repository, damage):
 
     assert_job_failure(repository.try_backup("restore", f"{name}@first", f"{name}-copy"), damage)
     assert_failure(repository.cluster.run_command("volume", "show", f"{name}-copy", check=False))
-    if damage == "corrupt":  # Only reading the data finds it.
-        assert_job_failure(repository.try_backup("verify", name), damage)
+    if damage == "corrupt":  # Only reading the data finds it, as the restore has done.
         assert repository.get_newest_backup()["snapshot"] is None
     else:
         assert repository.list_snapshots() == []
@@ -191,6 +190,27 @@ def test_damage_is_reported_and_the_next_backup_is_full(repository, damage):
     repository.run_backup("prune", "--id", failure.stderr.split("backup ")[1].split()[0])
     assert repository.run_backup("verify", name)["totals"]["backup_count"] == 1
     repository.assert_restores("second", image)
+
+
+def test_verification_finds_inherited_damage_and_a_lost_manifest(repository):
+    name = repository.name
+
+    def back_up_change(snapshot: str) -> int:
+        repository.write_range(0, BLOCK)
+        repository.take_snapshot(snapshot)
+        return repository.create_backup(snapshot)
+
+    repository.write_range(0, MIB)
+    assert [back_up_change("a"), back_up_change("b")] == [MIB, BLOCK]
+    flip_byte(repository.list_files("pack")[0])
+    for snapshot, expected_bytes in (("c", MIB), ("d", BLOCK)):
+        assert_job_failure(repository.try_backup("verify", f"{name}@a"), "corrupt")
+        assert back_up_change(snapshot) == expected_bytes
+    repository.run_backup("prune", "--keep", 2)
+    repository.run_backup("verify", name)
+    repository.list_files("manifest")[-1].unlink()
+    assert_job_failure(repository.try_backup("verify"), "its manifest is missing")
+    assert repository.get_newest_backup()["snapshot"] is None
 
 
 def test_full_or_unmounted_repository_loses_nothing(source_cluster, tmp_path):
@@ -241,6 +261,7 @@ def test_bad_arguments_change_nothing(repository, tmp_path):
     assert_failure(repository.try_backup("create", f"{name}@absent"), "does not exist")
     assert_failure(repository.try_backup("create", "--all", "absent"), "no selected volume")
     assert_failure(repository.try_backup("prune", f"{name}@"), "invalid name")
+    assert_failure(repository.try_backup("prune", f"{name}@absent"), "no such backup")
     assert_failure(repository.try_backup("restore", f"{name}@first", name), "already exists")
     assert_job_failure(repository.try_backup("restore", f"{name}@absent", "new"), "no backup of")
     assert_job_failure(repository.try_backup("verify", f"{name}@absent"), "no backup of")
@@ -264,10 +285,20 @@ def test_reused_snapshot_name_needs_an_id(repository):
         repository.create_backup("daily")
         repository.cluster.run_command("snapshot", "delete", f"{name}@daily")
     assert_job_failure(repository.try_backup("restore", f"{name}@daily", f"{name}-copy"), "--id")
+    assert_job_failure(repository.try_backup("prune", f"{name}@daily"), "--id")
     older_id = repository.run_backup("list")[0]["id"]
     repository.run_backup("restore", f"{name}@daily", f"{name}-copy", "--id", older_id)
     repository.cluster.run_command("volume", "attach", f"{name}-copy", "--gateway", "gateway-0")
     repository.cluster.assert_contents(f"{name}-copy", images[0])
+
+    repository.cluster.run_command("volume", "detach", name)
+    repository.cluster.run_command("volume", "delete", name)
+    repository.cluster.run_command("volume", "create", name, "--size", MIB)
+    repository.take_snapshot("daily")
+    repository.create_backup("daily")
+    assert_failure(repository.try_backup("prune", f"{name}@daily"), "--id")
+    assert_failure(repository.try_backup("prune", name, "--keep", 0), "--id")
+    assert repository.list_snapshots() == ["daily"] * 3
 
 
 def test_waiting_job_holds_its_snapshot_until_it_is_cancelled(repository):
@@ -360,6 +391,7 @@ def test_consistency_group_is_visible_and_restored_as_one_cut(repository, shared
 
     commit.unlink()
     assert repository.run_backup("list") == []
+    assert_job_failure(repository.try_backup("verify", volumes[0]), "is not committed")
     repository.run_backup("create", "--consistency-group", group, "second")
     assert [backup["volume"] for backup in repository.run_backup("list")] == volumes
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
+#include <map>
 #include <string>
 
 #include "base/backoff.h"
@@ -81,12 +81,30 @@ Result<> prepare_prune(const proto::Repository& repository, const proto::Schedul
   return {};
 }
 
+void prepare_verification(const RepositoryTable::Entry& repository, proto::VerifyJob& job) {
+  const proto::BackupSelection& selection = job.selection();
+  const std::string prefix = make_id_prefix(selection, job.shard());
+  job.clear_expected_ids();
+  for (const auto& [volume_id, lineage] : repository.lineages) {
+    const proto::LineageRecord::Backup& newest = lineage.newest_backup();
+    if (lineage.name().starts_with(prefix) && lineage.has_newest_backup() &&
+        (selection.snapshot().empty() || selection.snapshot() == newest.snapshot())) {
+      job.add_expected_ids(fmt::format("{}/{}", lineage.name(), newest.job_number()));
+    }
+  }
+}
+
 void forget_damaged_backups(JobContext& context, const proto::Job& job,
                             const proto::JobResult& result) {
-  const std::set<std::string> ids(result.damaged_backup_ids().begin(),
-                                  result.damaged_backup_ids().end());
+  std::map<std::string, uint64_t> highest_numbers;  // By lineage.
+  for (const std::string& id : result.damaged_backup_ids()) {
+    const auto [lineage, number] = split_backup_id(id);
+    highest_numbers[lineage] = std::max(highest_numbers[lineage], number);
+  }
   const auto forget_if_damaged = [&](const proto::LineageRecord& lineage) {
-    if (ids.contains(fmt::format("{}/{}", lineage.name(), lineage.newest_backup().job_number()))) {
+    if (const auto damaged = highest_numbers.find(lineage.name());
+        damaged != highest_numbers.end() &&
+        damaged->second >= lineage.newest_backup().full_job_number()) {
       proto::LineageRecord changed = lineage;
       changed.clear_newest_backup();
       context.repositories.save_lineage(changed);
@@ -123,6 +141,9 @@ void update_lineage(JobContext& context, const proto::Job& job, const proto::Job
   if (result.error_code() == 0 && number != result.backup_job_numbers().end() &&
       snapshot != nullptr && snapshot->epoch() >= lineage.newest_backup().snapshot_epoch()) {
     proto::LineageRecord::Backup& newest = *lineage.mutable_newest_backup();
+    if (volume.base_snapshot().empty()) {
+      newest.set_full_job_number(number->second);
+    }
     newest.set_job_number(number->second);
     newest.set_snapshot(snapshot->name());
     newest.set_identity(snapshot->identity());
@@ -130,6 +151,15 @@ void update_lineage(JobContext& context, const proto::Job& job, const proto::Job
     newest.set_snapshot_unix_seconds(snapshot->created_unix_seconds());
     context.repositories.save_lineage(lineage);
   }
+}
+
+// A verification or a restore has found damage while the backup ran.
+bool has_lost_base(const JobContext& context, const proto::Job& job) {
+  return std::ranges::any_of(job.volumes(), [&](const proto::JobVolume& volume) {
+    const auto* lineage =
+        context.repositories.find_lineage(job.repository(), volume.lineage_volume_id());
+    return !volume.base_snapshot().empty() && lineage != nullptr && !lineage->has_newest_backup();
+  });
 }
 
 proto::Job make_retention_job(const proto::Job& backup) {
@@ -184,6 +214,9 @@ Result<> prepare_attempt(JobContext& context, proto::Job& job, uint64_t attempt_
   }
   return context.repositories.find_repository(job.repository())
       .and_then([&](const RepositoryTable::Entry* repository) {
+        if (job.has_verify()) {
+          prepare_verification(*repository, *job.mutable_verify());
+        }
         Result<> result = job.has_prune()
                               ? prepare_prune(repository->record, schedule, *job.mutable_prune())
                               : Result<>();
@@ -196,8 +229,12 @@ Result<> prepare_attempt(JobContext& context, proto::Job& job, uint64_t attempt_
       });
 }
 
-void finish_attempt(JobContext& context, JobEntry& entry, const proto::JobResult& result) {
+void finish_attempt(JobContext& context, JobEntry& entry, proto::JobResult result) {
   const proto::Job& job = entry.record.job();
+  if (result.error_code() == 0 && has_lost_base(context, job)) {
+    set_job_error(result,
+                  {ErrorCode::kUnavailable, "the base is damaged, so the next attempt is full"});
+  }
   if (!is_query(job) && !result.damaged_backup_ids().empty()) {
     forget_damaged_backups(context, job, result);
   }

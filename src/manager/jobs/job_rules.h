@@ -13,7 +13,7 @@ void submit_job(JobContext& context, proto::Job job, uint64_t batch_id);
 Result<> prepare_attempt(JobContext& context, proto::Job& job, uint64_t attempt_id);
 
 // Updates the lineages, and then finishes the job or schedules its next attempt.
-void finish_attempt(JobContext& context, JobEntry& entry, const proto::JobResult& result);
+void finish_attempt(JobContext& context, JobEntry& entry, proto::JobResult result);
 
 // True if `snapshot` is the newest backup in `repository`, or has an unfinished job for that.
 bool is_backup_started(const JobContext& context, const std::string& repository,

@@ -129,6 +129,13 @@ Result<Jobs> plan_prunes(const RepositoryTable::Entry& repository,
                         "its own backups",
                         format_selection(selection), repository.record.name());
     }
+    if (!selection.volume().empty() && std::next(first) != end &&
+        (!selection.snapshot().empty() ||
+         (request.has_keep_count() && request.keep_count() == 0))) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "different volumes have had the name '{}'; select a backup with --id",
+                        selection.volume());
+    }
     for (auto next = first; next != end; ++next) {
       const proto::LineageRecord& lineage = *next->second;
       const auto [index, is_new] = indexes.try_emplace(lineage.volume_id(), jobs.size());
