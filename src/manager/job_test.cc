@@ -194,6 +194,20 @@ TEST_F(JobTest, UnreachableRepositoryEndsABatch) {
   EXPECT_EQ(get_batch(batch_id).failed_count(), 1);
 }
 
+TEST_F(JobTest, TooFewWorkersStarveNoScheduledVolume) {
+  ASSERT_EQ(get_failure("change_schedules { set_schedule { name: 's' interval_seconds: 10 "
+                        "keep_count: 1 repository: 'r' backup_keep_count: 1 } }"),
+            "");
+  std::set<std::string> names;
+  for (int index = 0; index < 12; ++index) {
+    world_.run_for(20s);
+    const auto attempt = *worker_.jobs.rbegin();
+    names.insert(attempt.second.volumes(0).name());
+    worker_.finish_attempt(attempt.first);
+  }
+  EXPECT_THAT(names, SizeIs(3));  // The fourth volume's first job is still running.
+}
+
 TEST_F(JobTest, WaitingPruneFollowsARaisedKeepCount) {
   const auto set_schedule = [&](int keep_count) {
     return get_failure(fmt::format(

@@ -11,7 +11,7 @@ namespace {
 using repository::JobId;
 
 bool is_backed_up(const proto::JobVolume& volume) {
-  return volume.base_identity() == volume.identity();
+  return !volume.base_identity().empty() && volume.base_identity() == volume.identity();
 }
 
 // Has the manager forget a damaged base, and repeat the job.

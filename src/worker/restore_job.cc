@@ -16,6 +16,15 @@ Result<BackupReader> open_source(repository::ObjectStore& store,
         if (listing.backups.empty()) {
           return tl::unexpected(explain_empty_listing(listing, source));
         }
+        for (const repository::UnusableBackup& backup : listing.unusable_backups) {
+          if (!backup.header) {
+            return make_error(ErrorCode::kFailedPrecondition,
+                              "an unreadable backup may have the same name, so confirm the other "
+                              "with --id {}: {}",
+                              repository::format_job_id(listing.backups.back().id),
+                              backup.error.message);
+          }
+        }
         return check_single_snapshot(listing, source).and_then([&] {
           return BackupReader::open_backup(store, listing.backups.back().id);
         });

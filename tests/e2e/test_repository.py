@@ -185,6 +185,8 @@ def test_damage_is_reported_and_the_next_backup_is_full(repository, damage):
     repository.write_range(0, BLOCK)
     image = repository.take_snapshot("second")
     assert repository.create_backup("second") == 2 * MIB
+    if damage == "foreign":
+        assert_job_failure(repository.try_backup("restore", f"{name}@second", "unused"), "--id")
     failure = repository.try_backup("verify", name)
     assert_job_failure(failure, damage)
     repository.run_backup("prune", "--id", failure.stderr.split("backup ")[1].split()[0])

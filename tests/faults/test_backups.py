@@ -50,6 +50,7 @@ def test_backups_through_faults_restore_the_recorded_history_at_another_site(
     source = start_site(make_cluster("source"))
     assert_failure(server.add_repository(source, "s3", secret_key="wrong", check=False), "403")
     server.add_repository(source, "s3", "--lock", "1d")
+    assert_failure(server.add_repository(source, "s3", check=False), "pass --lock")
     history_path = tmp_path / "history.jsonl"
     recorder = make_recorder(source, history_path, seed=1)
     # It is the first volume of each job, so the recorded volumes are read after each fault.

@@ -184,6 +184,11 @@ bool should_retry(const proto::JobRecord& record, ErrorCode code) {
 }  // namespace
 
 void submit_job(JobContext& context, proto::Job job, uint64_t batch_id) {
+  const proto::Schedule* schedule = find_job_schedule(context, job);
+  const int64_t remaining_seconds = schedule != nullptr
+                                        ? static_cast<int64_t>(schedule->interval_seconds())
+                                        : (job.has_restore() ? 0 : kBatchDeadlineSeconds);
+  int64_t deadline = context.leader.get_unix_seconds() + remaining_seconds;
   for (const proto::JobVolume& named : job.volumes()) {
     const VolumeState* volume = context.leader.state.find_volume(named.lineage_volume_id());
     if (volume != nullptr && job.has_backup()) {
@@ -194,16 +199,13 @@ void submit_job(JobContext& context, proto::Job job, uint64_t batch_id) {
     }
     for (JobEntry* older : context.queue.list_volume_jobs(named.lineage_volume_id())) {
       if (is_replaced_by(older->record, job)) {
+        // With too few workers, the same volumes would otherwise always be last.
+        deadline = std::min(deadline, older->record.deadline_unix_seconds());
         context.queue.finish_job(*older, {});
       }
     }
   }
-  const proto::Schedule* schedule = find_job_schedule(context, job);
-  const int64_t remaining_seconds = schedule != nullptr
-                                        ? static_cast<int64_t>(schedule->interval_seconds())
-                                        : (job.has_restore() ? 0 : kBatchDeadlineSeconds);
-  context.queue.add_job(std::move(job), batch_id,
-                        context.leader.get_unix_seconds() + remaining_seconds);
+  context.queue.add_job(std::move(job), batch_id, deadline);
 }
 
 Result<> prepare_attempt(JobContext& context, proto::Job& job, uint64_t attempt_id) {

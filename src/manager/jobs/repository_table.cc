@@ -45,12 +45,19 @@ Result<> RepositoryTable::check_addition(const proto::Repository& repository) co
                       repository.lock_seconds(), kMaxLockSeconds);
   }
   for (const auto& [name, entry] : entries_) {
-    const bool has_same_url = entry.record.url() == repository.url();
-    if (name == repository.name()
-            ? !has_same_url
-            : has_same_url && entry.record.endpoint() == repository.endpoint()) {
-      return make_error(ErrorCode::kAlreadyExists, "repository '{}' already exists, with url={}",
-                        name, entry.record.url());
+    const proto::Repository& existing = entry.record;
+    if ((name == repository.name()) !=
+        (existing.url() == repository.url() && existing.endpoint() == repository.endpoint())) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "repository '{}' already exists, with url={} and endpoint='{}'", name,
+                        existing.url(), existing.endpoint());
+    }
+    if (name == repository.name() && existing.lock_seconds() != 0 &&
+        repository.lock_seconds() == 0) {
+      return make_error(
+          ErrorCode::kAlreadyExists,
+          "repository '{}' has lock_seconds={}; pass --lock, or remove it first to end object lock",
+          name, existing.lock_seconds());
     }
   }
   if (entries_.size() >= kMaxRepositoryCount && !entries_.contains(repository.name())) {

@@ -21,7 +21,7 @@ class RepositoryTable {
 
   const std::map<std::string, Entry>& get_entries() const { return entries_; }
   Result<const Entry*> find_repository(const std::string& name) const;
-  // Accepts a name that exists with the same URL, and then replaces the other settings.
+  // Accepts a name that exists with the same location, and then replaces the other settings.
   Result<> check_addition(const proto::Repository& repository) const;
   Result<> add_repository(proto::Repository repository);
   // The repository must exist in these four.
