@@ -130,6 +130,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "Backups or prunes have been failing or paused for an hour"}
+      - alert: SteadydiskStandbyOverdue
+        expr: steadydisk_overdue_standbys > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The recovery point of {{ $value }} standbys is too old"}
       - alert: SteadydiskCertificateExpiring
         expr: steadydisk_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -104,6 +104,16 @@ void describe_body(DescriptorBuilder builder, const proto::StartJobs& body) {
   builder.require_role(is_harmless ? RequiredRole::kBackup : RequiredRole::kAdmin);
 }
 
+void describe_body(DescriptorBuilder builder, const proto::ChangeStandbys& body) {
+  if (body.action() == proto::ChangeStandbys::LIST) {
+    builder.require_role(RequiredRole::kReadOnly);
+    return;
+  }
+  builder.add_subjects(Scope::kVolume, Access::kChangeAttachment, body.volumes())
+      .add_optional_subject(Scope::kConsistencyGroup, Access::kChangeAttachment,
+                            body.consistency_group());
+}
+
 void describe_snapshot_creation(DescriptorBuilder builder, const proto::SnapshotSelection& body) {
   const bool is_manual = body.schedule().empty() && body.import_grant() == 0;
   // A snapshot of all volumes omits those that are newer than the request.
@@ -208,6 +218,9 @@ RequestDescriptor describe_request(const Request& request) {
       break;
     case Request::kStartJobs:
       describe_body(builder, request.start_jobs());
+      break;
+    case Request::kChangeStandbys:
+      describe_body(builder, request.change_standbys());
       break;
     case Request::kListJobs:
     case Request::kListBackups:

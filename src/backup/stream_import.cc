@@ -33,14 +33,15 @@ class ImportSession {
   ImportSession(const Environment& environment, const ImportTarget& target)
       : client_(environment),
         volume_name_(target.volume),
-        consistency_group_(target.consistency_group) {}
+        consistency_group_(target.consistency_group),
+        discards_changes_(target.discards_changes) {}
 
   Result<uint64_t> import_records(RecordSource source, const StreamHeader& header) {
     if (Result<> begun = begin_import(header); !begun) {
       return tl::unexpected(begun.error());
     }
     const bool is_resumed = state_.is_started();
-    if (!is_resumed) {
+    if (!is_resumed && !discards_changes_) {
       if (Result<> unmodified = check_unmodified(); !unmodified) {
         // Even a volume that this session has created stays: its data is another writer's.
         const Error cause = client_.explain_error(unmodified.error());
@@ -54,7 +55,7 @@ class ImportSession {
         state_.checked_offset() == state_.applied_offset() ? state_.applied_offset() : 0;
     const Result<> result = start_writes(resumed_offset)
                                 .and_then([&] {
-                                  return is_resumed && resumed_offset == 0
+                                  return (is_resumed || discards_changes_) && resumed_offset == 0
                                              ? restore_base(client_, get_pair())
                                              : Result<>();
                                 })
@@ -248,6 +249,7 @@ class ImportSession {
   DirectClient client_;
   std::string volume_name_;
   std::string consistency_group_;
+  bool discards_changes_;
   proto::ImportState state_;
   std::unique_ptr<Volume> volume_;
   std::unique_ptr<Volume> base_;

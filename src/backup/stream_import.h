@@ -23,6 +23,7 @@ Result<StreamSummary> import_stream(const Environment& environment, std::FILE* f
 struct ImportTarget {
   std::string volume;
   std::string consistency_group;  // Of a volume that the import creates.
+  bool discards_changes = false;  // Restores the base of a modified volume, instead of failing.
 };
 
 // Calls its argument with each record, up to the first error. Any other error is the source's.

@@ -56,6 +56,9 @@ inline std::string make_key(const proto::JobBatch& record) {
 inline std::string make_key(const proto::JobRecord& record) {
   return fmt::format("{}job/{}", kRecordKeyBegin, record.id());
 }
+inline std::string make_key(const proto::Standby& record) {
+  return fmt::format("{}standby/{}", kRecordKeyBegin, record.id());
+}
 inline std::string make_key(const proto::TenantRecord& record) {
   return fmt::format("{}tenant/{}", kRecordKeyBegin, record.name());
 }

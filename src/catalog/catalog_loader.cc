@@ -121,6 +121,9 @@ Result<> CatalogLoader::decode_item(const EncodedCatalog::value_type& item) {
   if (kind == "job") {
     return decode_record(item, contents_.jobs.emplace_back());
   }
+  if (kind == "standby") {
+    return decode_record(item, contents_.standbys.emplace_back());
+  }
   if (kind == "tenant") {
     return decode_record(item, contents_.tenants.emplace_back());
   }

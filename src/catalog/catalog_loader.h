@@ -24,6 +24,7 @@ struct CatalogContents {
   std::vector<proto::LineageRecord> lineages;
   std::vector<proto::JobBatch> batches;
   std::vector<proto::JobRecord> jobs;
+  std::vector<proto::Standby> standbys;
   std::vector<proto::TenantRecord> tenants;
   std::vector<proto::RequestRecord> requests;
   // By stored key, the new values of the records whose text was not UTF-8.

@@ -25,6 +25,9 @@ class RecordChecker {
   const char* find_invalid_field(const proto::RequestRecord& /*record*/) { return nullptr; }
   const char* find_invalid_field(const proto::Schedule& record);
   const char* find_invalid_field(const proto::SnapshotRecord& record);
+  const char* find_invalid_field(const proto::Standby& record) {
+    return record.members().empty() ? "members" : nullptr;
+  }
   const char* find_invalid_field(const proto::StripeRecord& record);
   const char* find_invalid_field(const proto::TenantRecord& /*record*/) { return nullptr; }
   const char* find_invalid_field(const proto::VolumeRecord& record);

@@ -2,17 +2,15 @@
 #include <memory>
 #include <optional>
 #include <set>
-#include <tuple>
 
 #include "base/export_name.h"
+#include "cli/backup_listing.h"
 #include "cli/job_batch.h"
 #include "cli/output.h"
 #include "cli/unit_options.h"
 
 namespace steadydisk {
 namespace {
-
-using Selections = google::protobuf::RepeatedPtrField<proto::BackupSelection>;
 
 struct JobArguments {
   std::vector<std::string> names;
@@ -40,7 +38,7 @@ Result<proto::BackupSelection> parse_selection(const std::string& name, bool nee
 }
 
 Result<> add_selections(const JobArguments& arguments, bool needs_snapshot,
-                        Selections& selections) {
+                        BackupSelections& selections) {
   for (const std::string& name : arguments.names) {
     const Result<proto::BackupSelection> selection = parse_selection(name, needs_snapshot);
     if (!selection) {
@@ -135,33 +133,12 @@ Result<> run_prune(const CommandContext& context, const JobArguments& arguments)
   return run_jobs(context, arguments, start, /*needs_match=*/names_backup);
 }
 
-// Joins all pages, and sorts the backups by volume and time.
 Result<proto::BackupPage> fetch_backups(const CommandContext& context,
                                         const JobArguments& arguments) {
-  Selections selections;
-  if (Result<> added = add_selections(arguments, /*needs_snapshot=*/false, selections); !added) {
-    return tl::unexpected(added.error());
-  }
-  proto::BackupPage whole;
-  proto::AdminRequest request;
-  proto::ListBackups& list = *request.mutable_list_backups();
-  list.set_repository(arguments.repository);
-  for (const proto::BackupSelection& selection : selections) {
-    *list.mutable_selection() = selection;
-    for (bool has_next_page = true; has_next_page; has_next_page = list.first_shard() != 0) {
-      const Result<proto::AdminReply> reply = context.send_request(request);
-      if (!reply) {
-        return tl::unexpected(reply.error());
-      }
-      whole.MergeFrom(reply->backup_page());
-      list.set_first_shard(reply->backup_page().next_shard());
-    }
-  }
-  std::ranges::sort(*whole.mutable_backups(), {}, [](const proto::BackupInfo& info) {
-    return std::tuple<const std::string&, int64_t, const std::string&>(
-        info.volume(), info.created_unix_seconds(), info.id());
+  BackupSelections selections;
+  return add_selections(arguments, /*needs_snapshot=*/false, selections).and_then([&] {
+    return fetch_backup_pages(context, arguments.repository, selections);
   });
-  return whole;
 }
 
 Result<> run_list(const CommandContext& context, const JobArguments& arguments) {

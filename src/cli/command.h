@@ -61,6 +61,7 @@ void add_repository_commands(CLI::App& app, CommandContext& context);
 void add_backup_job_commands(CLI::App& app, CommandContext& context);
 void add_salvage_command(CLI::App& volume_group, CommandContext& context);
 void add_snapshot_commands(CLI::App& app, CommandContext& context);
+void add_standby_commands(CLI::App& app, CommandContext& context);
 void add_status_command(CLI::App& app, CommandContext& context);
 void add_deploy_commands(CLI::App& app, CommandContext& context);
 void add_generate_commands(CLI::App& app, CommandContext& context);

@@ -120,6 +120,7 @@ int run_command_line(int argc, char** argv,
   add_snapshot_commands(app, context);
   add_repository_commands(app, context);
   add_backup_job_commands(app, context);
+  add_standby_commands(app, context);
   add_tenant_commands(app, context);
   add_status_command(app, context);
   add_top_command(app, context);

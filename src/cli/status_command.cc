@@ -40,6 +40,11 @@ void add_backup_rows(const proto::BackupStatus& status, std::vector<TableRow>& r
                                          status.unfinished_job_count(), status.failing_job_count(),
                                          status.workers_size())});
   }
+  if (!status.standbys().empty()) {
+    rows.push_back({"Standbys:", fmt::format("{} ({} overdue)", status.standbys_size(),
+                                             std::ranges::count_if(status.standbys(),
+                                                                   &proto::Standby::is_overdue))});
+  }
   if (!status.last_error().empty()) {
     rows.push_back({"Job error:", status.last_error()});
   }

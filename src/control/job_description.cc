@@ -24,6 +24,19 @@ std::string make_lineage_prefix(const std::string& volume_name) {
   return fmt::format("{:016x}-", compute_hash(std::as_bytes(std::span(volume_name))));
 }
 
+std::string make_lineage_name(const std::string& volume_name, uint64_t cluster_id,
+                              uint64_t volume_id) {
+  return fmt::format("{}{}-{:x}", make_lineage_prefix(volume_name),
+                     format_lineage_cluster(cluster_id), volume_id);
+}
+
+std::string format_lineage_cluster(uint64_t cluster_id) { return fmt::format("{:x}", cluster_id); }
+
+std::string get_lineage_cluster(const std::string& lineage) {
+  const std::pair<std::string, std::string> first_parts = absl::StrSplit(lineage, '-');
+  return first_parts.second;
+}
+
 std::string make_id_prefix(const proto::BackupSelection& selection, uint32_t shard) {
   if (!selection.id().empty()) {
     return split_backup_id(selection.id()).first + "/";

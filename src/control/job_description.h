@@ -21,12 +21,19 @@ inline constexpr size_t kQuerySlotCount = 4;
 // backups, and the first two digits split a repository into even shards.
 inline constexpr uint32_t kShardCount = 256;
 std::string make_lineage_prefix(const std::string& volume_name);
+std::string make_lineage_name(const std::string& volume_name, uint64_t cluster_id,
+                              uint64_t volume_id);
+// The part of a lineage's name that identifies its cluster.
+std::string format_lineage_cluster(uint64_t cluster_id);
+std::string get_lineage_cluster(const std::string& lineage);
 // The ids of the selected backups start with it. `shard` counts only if is_sharded(selection).
 std::string make_id_prefix(const proto::BackupSelection& selection, uint32_t shard);
 // Returns the lineage and the job number, which is zero if it is malformed.
 std::pair<std::string, uint64_t> split_backup_id(const std::string& id);
 
 inline bool is_query(const proto::Job& job) { return job.has_list() || job.has_initialize(); }
+// Any other job has one attempt, and ends with its leader.
+inline bool is_durable(const proto::Job& job) { return !is_query(job) && !job.has_standby(); }
 // Without a volume or an id, it covers all shards.
 inline bool is_sharded(const proto::BackupSelection& selection) {
   return selection.volume().empty() && selection.id().empty();

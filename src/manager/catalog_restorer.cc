@@ -140,6 +140,7 @@ void CatalogRestorer::write_catalog() {
   write_changes(writer_, catalog_.volumes, merged.volumes);
   write_changes(writer_, catalog_.schedules, merged.schedules);
   write_changes(writer_, catalog_.repositories, merged.repositories);
+  write_changes(writer_, catalog_.standbys, merged.standbys);
   writer_.put_record(*merged.cluster);
   writer_.run_when_durable(std::exchange(on_done_, nullptr));
 }

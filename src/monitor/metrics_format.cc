@@ -308,6 +308,16 @@ void add_backups(const proto::BackupStatus& status, MetricSet& metrics) {
   metrics.add_value(
       "paused_repositories", "Repositories whose pruning a catalog restore has paused.",
       std::ranges::count_if(status.repositories(), &proto::Repository::is_pruning_paused));
+  for (const proto::Standby& standby : status.standbys()) {
+    metrics.add_value("standby_recovery_point_timestamp_seconds",
+                      "When the snapshots that a promotion uses were taken, or 0 without any.",
+                      standby.cut_unix_seconds(),
+                      {{"volume", standby.members(0).volume()},
+                       {"consistency_group", standby.consistency_group()}});
+  }
+  metrics.add_value("overdue_standbys",
+                    "Standbys whose recovery point is older than their max-lag.",
+                    std::ranges::count_if(status.standbys(), &proto::Standby::is_overdue));
   metrics.add_value("workers", "Connected backup workers.", status.workers_size());
   metrics.add_value("unfinished_jobs", "Waiting and running jobs.", status.unfinished_job_count());
   metrics.add_value("failing_jobs", "Unfinished jobs with a failed attempt.",

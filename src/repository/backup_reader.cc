@@ -6,24 +6,6 @@
 namespace steadydisk::repository {
 namespace {
 
-Result<Manifest> read_visible_manifest(const Lineage& lineage, const JobId& id) {
-  Result<Manifest> manifest = lineage.read_complete_manifest(id.number);
-  if (!manifest || manifest->header.group_commit_id.empty()) {
-    return manifest;
-  }
-  const std::string& commit_id = manifest->header.group_commit_id;
-  const Result<GroupCommit> commit = read_group_commit(lineage.get_store(), commit_id);
-  if (!commit && commit.error().code != ErrorCode::kNotFound) {
-    return tl::unexpected(commit.error());
-  }
-  if (!commit || std::ranges::find(commit->members, id) == commit->members.end()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "backup={} is not committed: {} is missing or does not list it",
-                      format_job_id(id), format_group_commit_key(commit_id));
-  }
-  return manifest;
-}
-
 Result<> add_backup(const Lineage& lineage, const JobId& id, BackupListing& listing) {
   Result<Manifest> manifest = read_visible_manifest(lineage, id);
   // A listing is not atomic: it can have a new manifest without the packs that preceded it.
@@ -54,6 +36,24 @@ Result<> add_backup(const Lineage& lineage, const JobId& id, BackupListing& list
 }
 
 }  // namespace
+
+Result<Manifest> read_visible_manifest(const Lineage& lineage, const JobId& id) {
+  Result<Manifest> manifest = lineage.read_complete_manifest(id.number);
+  if (!manifest || manifest->header.group_commit_id.empty()) {
+    return manifest;
+  }
+  const std::string& commit_id = manifest->header.group_commit_id;
+  const Result<GroupCommit> commit = read_group_commit(lineage.get_store(), commit_id);
+  if (!commit && commit.error().code != ErrorCode::kNotFound) {
+    return tl::unexpected(commit.error());
+  }
+  if (!commit || std::ranges::find(commit->members, id) == commit->members.end()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "backup={} is not committed: {} is missing or does not list it",
+                      format_job_id(id), format_group_commit_key(commit_id));
+  }
+  return manifest;
+}
 
 Result<BackupReader> BackupReader::open_backup(ObjectStore& store, const JobId& id) {
   return Lineage::load_lineage(store, id.lineage).and_then([&](Lineage&& lineage) {

@@ -10,6 +10,9 @@
 // Every function blocks, and none writes to the repository.
 namespace steadydisk::repository {
 
+// As Lineage::read_complete_manifest(), and kFailedPrecondition if the group is not committed.
+Result<Manifest> read_visible_manifest(const Lineage& lineage, const JobId& id);
+
 // Reads fail with kCorruption if an object is missing, truncated, corrupt or foreign, and with
 // kNotFound if the backup has been pruned. They never return unverified data.
 class BackupReader {

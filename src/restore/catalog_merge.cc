@@ -62,6 +62,9 @@ class CatalogMerge {
     for (proto::Repository& repository : catalog_.repositories) {
       repository.set_is_pruning_paused(true);
     }
+    for (proto::Standby& standby : catalog_.standbys) {
+      standby.set_is_paused(true);
+    }
     catalog_.cluster->set_next_id_after_merge(catalog_.cluster->next_id());
     catalog_.cluster->clear_is_from_backup();
     catalog_.cluster->clear_is_restoring();

@@ -19,6 +19,8 @@ Result<> run_kind(Attempt& attempt) {
       return run_verification(attempt);
     case proto::Job::kPrune:
       return run_prune(attempt);
+    case proto::Job::kStandby:
+      return run_standby_update(attempt);
     case proto::Job::kList:
       return run_listing(attempt);
     case proto::Job::kInitialize:

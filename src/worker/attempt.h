@@ -58,6 +58,7 @@ Result<> run_restore(Attempt& attempt);
 Result<> run_verification(Attempt& attempt);
 Result<> run_prune(Attempt& attempt);
 Result<> run_listing(Attempt& attempt);
+Result<> run_standby_update(Attempt& attempt);
 
 // Selects among them.
 Result<> run_job(Attempt& attempt);

@@ -9,8 +9,10 @@ import pytest
 
 from faults.checker import report_violations
 from faults.continuous import make_recorder
+from faults.history import SnapshotRead
 from faults.injector import pause_processes
-from support.cluster import MIB, Cluster, assert_failure, run_program, run_steadydisk
+from support.cluster import (MIB, Cluster, assert_failure, run_program, run_steadydisk,
+                             wait_until)
 from support.s3 import SECRET_KEY, S3Server
 
 MANAGERS = ["manager-0", "manager-1"]
@@ -58,6 +60,9 @@ def test_backups_through_faults_restore_the_recorded_history_at_another_site(
                        "--consistency-group", recorder.group)
     source.run_command("volume", "attach", "ballast", "--gateway", "gateway-0")
     snapshots = []
+    target = start_site(make_cluster("target"))
+    server.add_repository(target, "direct", uses_relay=False)
+    group_option = ("--consistency-group", recorder.group)
 
     @contextlib.contextmanager
     def interrupt_backup(name: str) -> Iterator[contextlib.ExitStack]:
@@ -80,6 +85,7 @@ def test_backups_through_faults_restore_the_recorded_history_at_another_site(
     with recorder.record_load():
         with interrupt_backup("killed-worker"):
             source.kill_processes(find_busy_worker(source))
+        target.run_command("standby", "create", *group_option, "--repository", "direct")
         with interrupt_backup("killed-node"):
             groups = source.query_json("volume", "show", recorder.volumes[0])["groups"]
             source.kill_processes(groups[0]["primary"])
@@ -102,7 +108,7 @@ def test_backups_through_faults_restore_the_recorded_history_at_another_site(
     source.stop_cluster()
     shutil.rmtree(source.directory)
 
-    target = start_site(make_cluster("target"))
+    target.run_command("standby", "promote", *group_option, "--at", snapshots[-1][0])
     server.add_repository(target, "s3")
     volumes = ["ballast", *recorder.volumes]
     assert [(backup["volume"], backup["snapshot"], backup["is_incremental"])
@@ -119,9 +125,12 @@ def test_backups_through_faults_restore_the_recorded_history_at_another_site(
     target.run_command("volume", "attach", "interrupted", "--gateway", "gateway-0")
     target.assert_contents("interrupted", b"\1" * BALLAST_BYTES)
 
-    # These are the only reads of the snapshots, so the checker applies P3 and P6 to the restores.
+    # These are the only reads of the snapshots, so the checker applies P3 and P6 to the copies.
     recorder.sockets["gateway-0"] = target.get_nbd_socket()
     recorder.is_aborted = False
+    target.run_command("volume", "attach", *volumes, "--gateway", "gateway-0")
+    recorder.history.append_event(SnapshotRead(*snapshots[-1], [
+        recorder.read_export(volume, index) for index, volume in enumerate(recorder.volumes)]))
     for index, (name, start, end) in enumerate(snapshots):
         copies = [f"{volume}-{name}" for volume in volumes]
         for batch_id in [start_jobs(target, "restore", f"{volume}@{name}", copy)
@@ -169,3 +178,35 @@ def test_prune_beside_a_transfer_and_an_unreachable_server(server, make_cluster)
     cluster.run_command("backup", "wait", start_jobs(cluster, "restore", "disk@c", "copy"))
     cluster.run_command("volume", "attach", "copy", "--gateway", "gateway-0")
     cluster.assert_contents("copy", b"c" * BALLAST_BYTES)
+
+
+@pytest.mark.parametrize("server", ["minio"], indirect=True)
+def test_promotion_undoes_a_partial_import_and_fences_its_worker(server, make_cluster):
+    source, target = make_cluster("source"), make_cluster("target")
+    for cluster in (source, target):
+        cluster.start_cluster()
+        server.add_repository(cluster, "s3", uses_relay=cluster is target)
+    size_bytes = 32 * MIB
+    source.create_attached_volume("disk", size_bytes)
+
+    def back_up_contents(name: str) -> None:
+        source.write_export("disk", name.encode() * size_bytes)
+        source.run_command("snapshot", "create", f"disk@{name}")
+        source.run_command("backup", "wait", start_jobs(source, "create", f"disk@{name}"))
+
+    back_up_contents("a")
+    target.run_command("standby", "create", "disk", "--repository", "s3", "--max-lag", "10s")
+    with server.relay.stall_after(size_bytes * 3 // 4):
+        back_up_contents("b")
+        server.relay.wait_until_stalled()
+        wait_until(lambda: target.query_json("volume", "show", "disk")["snapshot_bytes"] > 0,
+                   "the import has overwritten blocks")
+        target.run_command("standby", "promote", "disk", "--no-wait")
+        target.kill_processes("manager-0")
+        target.start_process("manager-0")
+        wait_until(lambda: not target.query_json("standby", "status"), "it has been promoted")
+        target.run_command("volume", "attach", "disk", "--gateway", "gateway-0")
+        target.assert_contents("disk", b"a" * size_bytes)
+    wait_until(lambda: "of disk failed" in (target.directory / "logs/worker-0.log").read_text(),
+               "the worker has given up")
+    target.assert_contents("disk", b"a" * size_bytes)

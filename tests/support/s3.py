@@ -136,11 +136,12 @@ class S3Server:
             check=False).returncode == 0
 
     def add_repository(self, cluster: Cluster, name: str, *options: object,
-                       secret_key: str = SECRET_KEY,
+                       secret_key: str = SECRET_KEY, uses_relay: bool = True,
                        check: bool = True) -> subprocess.CompletedProcess[str]:
         path = cluster.directory / "repositories" / f"{name}.toml"
         path.parent.mkdir(exist_ok=True)
         path.write_text(f'access_key_id = "{ACCESS_KEY}"\nsecret_access_key = "{secret_key}"\n')
         return cluster.run_command(
-            "repository", "add", name, f"s3://{BUCKET}/{name}", "--endpoint",
-            "http://%s:%d" % self.relay.listener.getsockname(), *options, check=check)
+            "repository", "add", name, f"s3://{BUCKET}/site", "--endpoint",
+            "http://%s:%d" % (self.relay.listener.getsockname() if uses_relay else SERVER_ADDRESS),
+            *options, check=check)

@@ -5,6 +5,7 @@
 
 #include "manager/jobs/job_queue.h"
 #include "manager/jobs/repository_table.h"
+#include "manager/jobs/standby_table.h"
 
 namespace steadydisk {
 
@@ -14,6 +15,7 @@ struct JobContext {
   // Null if there is no such schedule.
   std::function<const proto::Schedule*(const std::string& name)> find_schedule;
   RepositoryTable repositories{leader};
+  StandbyTable standbys{leader};
   JobQueue queue{leader};
 };
 

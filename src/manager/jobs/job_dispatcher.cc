@@ -18,6 +18,7 @@ constexpr size_t kMaxCatalogBacklog = 3;
 
 void JobDispatcher::load_records(const CatalogContents& contents) {
   context_.repositories.load_records(contents);
+  context_.standbys.load_records(contents.standbys);
   context_.queue.load_records(contents, context_.leader.get_time() + kAttemptTimeout);
   schedule_dispatch();
 }
@@ -138,7 +139,7 @@ bool JobDispatcher::assign_job(JobEntry& entry, ConnectionId id, const Worker& w
   proto::Job& job = *entry.record.mutable_job();
   proto::FromManager message;
   proto::JobAssignment& assignment = *message.mutable_worker_update()->add_assignments();
-  assignment.set_attempt_id(context_.leader.state.allocate_id());
+  assignment.set_attempt_id(context_.queue.allocate_id(job));
   if (job.has_initialize()) {
     *assignment.mutable_repository() = job.initialize().repository();
   } else if (const Result<> prepared = prepare_attempt(context_, job, assignment.attempt_id())) {

@@ -81,6 +81,9 @@ proto::BackupStatus make_backup_status(const JobContext& context,
       }
     }
   }
+  for (const auto& [id, entry] : context.standbys.get_entries()) {
+    *status.add_standbys() = context.standbys.describe_standby(entry);
+  }
   status.set_unfinished_job_count(context.queue.get_jobs().size());
   for (const auto& [id, entry] : context.queue.get_jobs()) {
     if (entry.record.failure_count() == 0) {

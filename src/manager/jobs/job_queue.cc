@@ -94,9 +94,20 @@ const proto::JobBatch* JobQueue::find_sealed_batch(uint64_t request_id) const {
   return request_id == 0 || id == batch_ids_by_request_.end() ? nullptr : find_batch(id->second);
 }
 
+uint64_t JobQueue::allocate_id(const proto::Job& job) {
+  if (is_durable(job)) {
+    return context_.state.allocate_id();
+  }
+  if (last_volatile_id_ == 0) {
+    // Above the catalog's ids, and apart from those of other leaders.
+    last_volatile_id_ = uint64_t{1} << 63 | context_.state.get_writer().get_session_id() >> 2;
+  }
+  return ++last_volatile_id_;
+}
+
 JobEntry& JobQueue::add_job(proto::Job job, uint64_t batch_id, int64_t deadline_unix_seconds) {
   proto::JobRecord record;
-  record.set_id(context_.state.allocate_id());
+  record.set_id(allocate_id(job));
   record.set_batch_id(batch_id);
   record.set_deadline_unix_seconds(deadline_unix_seconds);
   *record.mutable_job() = std::move(job);
@@ -127,7 +138,7 @@ JobEntry& JobQueue::insert_job(proto::JobRecord record) {
 }
 
 void JobQueue::save_job(const JobEntry& entry) {
-  if (!is_query(entry.record.job())) {
+  if (is_durable(entry.record.job())) {
     context_.state.get_writer().put_record(entry.record);
   }
 }
@@ -204,7 +215,7 @@ void JobQueue::finish_job(JobEntry& entry, const proto::JobResult& result) {
   for (const proto::JobVolume& volume : record.job().volumes()) {
     jobs_by_volume_.erase({volume.lineage_volume_id(), record.id()});
   }
-  if (is_query(record.job())) {
+  if (!is_durable(record.job())) {
     owner.mapped().on_result(result);
     return;
   }

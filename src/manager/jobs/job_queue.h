@@ -13,15 +13,15 @@ namespace steadydisk {
 
 struct JobEntry {
   proto::JobRecord record;
-  Callback<const proto::JobResult&> on_result;  // Of a query.
+  Callback<const proto::JobResult&> on_result;  // Unless the job is durable.
   // These describe the running attempt.
   ConnectionId connection_id = 0;
   Instant expiry_time;
   double done_fraction = 0;
 };
 
-// The unfinished jobs and the recent batches. It knows no kind of job, except that queries are not
-// saved. Jobs that share a lineage or a written volume run one at a time, by ascending deadline.
+// The unfinished jobs and the recent batches. Jobs that share a lineage or a written volume run one
+// at a time, by ascending deadline.
 class JobQueue {
  public:
   explicit JobQueue(const LeaderContext& context) : context_(context) {}
@@ -35,6 +35,8 @@ class JobQueue {
   const proto::JobBatch* find_batch(uint64_t batch_id) const;
   const proto::JobBatch* find_sealed_batch(uint64_t request_id) const;
 
+  // For a job or an attempt. Only a durable job's costs a change of the catalog.
+  uint64_t allocate_id(const proto::Job& job);
   // `batch_id` is zero, or that of an existing batch.
   JobEntry& add_job(proto::Job job, uint64_t batch_id, int64_t deadline_unix_seconds);
   // Removes the job that may run next from the waiting ones. The caller starts or finishes it.
@@ -61,6 +63,7 @@ class JobQueue {
   void end_attempt(JobEntry& entry);
 
   const LeaderContext& context_;
+  uint64_t last_volatile_id_ = 0;
   std::map<uint64_t, proto::JobBatch> batches_;
   std::map<uint64_t, uint64_t> batch_ids_by_request_;
   std::map<uint64_t, JobEntry> jobs_;

@@ -177,8 +177,8 @@ proto::Job make_retention_job(const proto::Job& backup) {
 
 bool should_retry(const proto::JobRecord& record, ErrorCode code) {
   const bool is_transient = code == ErrorCode::kUnavailable || code == ErrorCode::kFenced;
-  return !record.job().schedule().empty() ||
-         (is_transient && !is_query(record.job()) && record.failure_count() + 1 < kMaxAttemptCount);
+  return !record.job().schedule().empty() || (is_transient && is_durable(record.job()) &&
+                                              record.failure_count() + 1 < kMaxAttemptCount);
 }
 
 }  // namespace
@@ -237,7 +237,7 @@ void finish_attempt(JobContext& context, JobEntry& entry, proto::JobResult resul
     set_job_error(result,
                   {ErrorCode::kUnavailable, "the base is damaged, so the next attempt is full"});
   }
-  if (!is_query(job) && !result.damaged_backup_ids().empty()) {
+  if (is_durable(job) && !result.damaged_backup_ids().empty()) {
     forget_damaged_backups(context, job, result);
   }
   for (const proto::JobVolume& volume : job.volumes()) {

@@ -103,8 +103,7 @@ void RepositoryTable::add_lineage(const std::string& repository,
   lineage.set_volume_id(volume.id());
   lineage.set_volume(volume.name());
   // The name is derived, so a lineage whose record was lost gets its owner back.
-  lineage.set_name(fmt::format("{}{:x}-{:x}", make_lineage_prefix(volume.name()),
-                               context_.state.get_cluster_id(), volume.id()));
+  lineage.set_name(make_lineage_name(volume.name(), context_.state.get_cluster_id(), volume.id()));
   lineage.set_created_unix_seconds(context_.get_unix_seconds());
   save_lineage(lineage);
 }

@@ -11,7 +11,8 @@ namespace {
 bool is_subject_permitted(const proto::Job& job, const RequestSubject& subject, bool is_read) {
   if (subject.scope == RequestSubject::Scope::kConsistencyGroup) {
     return subject.access == RequestSubject::Access::kName &&
-           subject.name == job.restore().consistency_group();
+           subject.name == (job.has_standby() ? job.standby().standby().consistency_group()
+                                              : job.restore().consistency_group());
   }
   return subject.scope == RequestSubject::Scope::kVolume &&
          std::ranges::any_of(job.volumes(), [&](const proto::JobVolume& volume) {

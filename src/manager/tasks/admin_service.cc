@@ -24,6 +24,7 @@
 #include "manager/tasks/revert_tasks.h"
 #include "manager/tasks/snapshot_protection.h"
 #include "manager/tasks/snapshot_tasks.h"
+#include "manager/tasks/standby_requests.h"
 #include "manager/tasks/upgrade_tasks.h"
 #include "manager/tasks/volume_tasks.h"
 #include "wire/frame.h"
@@ -75,20 +76,22 @@ Result<> get_result(const proto::AdminReply& reply) {
 AdminService::AdminService(const AdminContext& context, const FailureDetector& detector)
     : context_(context),
       status_(context_, detector, [this] { return get_backup_status(context_); }),
-      scheduler_(
-          context_,
-          [this](proto::AdminRequest request, Callback<Result<>> on_done) {
-            request.set_request_id(context_.runtime.get_random("admin_service").draw_bits() | 1);
-            auto on_reply = [on_done = std::move(on_done)](const auto& reply) mutable {
-              on_done(get_result(reply));
-            };
-            start_operation({.on_reply = std::move(on_reply)}, request);
-          }),
+      scheduler_(context_, make_executor()),
       timer_(context.runtime.loop) {
   context_.ledger = &ledger_;
   context_.scheduler = &scheduler_;
   context_.jobs = &jobs_;
   context_.dispatcher = &dispatcher_;
+}
+
+RequestExecutor AdminService::make_executor() {
+  return [this](proto::AdminRequest request, Callback<Result<>> on_done) {
+    request.set_request_id(context_.runtime.get_random("admin_service").draw_bits() | 1);
+    auto on_reply = [on_done = std::move(on_done)](const auto& reply) mutable {
+      on_done(get_result(reply));
+    };
+    start_operation({.on_reply = std::move(on_reply)}, request);
+  };
 }
 
 void AdminService::handle_request(ConnectionId id, proto::AdminRequest request) {
@@ -133,6 +136,9 @@ Result<> AdminService::admit_request(ConnectionId id, proto::AdminRequest& reque
     if (Result<> permitted = authorize_job_request(jobs_, peer, request); !permitted) {
       return permitted;
     }
+  }
+  if (Result<> unchanged = check_no_standby_is_changed(jobs_, request); !unchanged) {
+    return unchanged;
   }
   const PeerIdentity caller =
       peer != nullptr ? identify_caller(*peer, request) : PeerIdentity{PeerRole::kAdmin};
@@ -263,6 +269,10 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       return fill_job_listing(context_, request.list_jobs().batch_id(), reply).map(make_no_tasks);
     case proto::AdminRequest::kCancelJobs:
       return cancel_jobs(context_, request.cancel_jobs().batch_id(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kChangeStandbys:
+      return change_standbys(context_, request, reply)
+          .map([&] { standby_driver_.schedule_step(); })
+          .map(make_no_tasks);
     case proto::AdminRequest::kListBackups:
       return plan_backup_listing(context_, request.list_backups());
     case proto::AdminRequest::kListVolumes:

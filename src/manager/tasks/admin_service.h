@@ -10,6 +10,7 @@
 #include "manager/tasks/recent_deletions.h"
 #include "manager/tasks/request_ledger.h"
 #include "manager/tasks/snapshot_scheduler.h"
+#include "manager/tasks/standby_driver.h"
 #include "manager/tasks/tenant_service.h"
 
 namespace steadydisk {
@@ -32,6 +33,7 @@ class AdminService {
     scheduler_.load_schedules(contents.schedules);
     holds_.load_holds();
     dispatcher_.load_records(contents);
+    standby_driver_.schedule_step();
   }
 
  private:
@@ -55,6 +57,7 @@ class AdminService {
     Callback<proto::AdminReply> on_reply;  // Receives the reply instead of the connection.
   };
 
+  RequestExecutor make_executor();
   Result<> admit_request(ConnectionId id, proto::AdminRequest& request);
   void start_operation(Operation operation, const proto::AdminRequest& request);
   Result<AdminTasks> plan_request(const proto::AdminRequest& request, proto::AdminReply& reply);
@@ -76,6 +79,7 @@ class AdminService {
   SnapshotScheduler scheduler_;
   JobContext jobs_{context_, [this](const auto& name) { return scheduler_.find_schedule(name); }};
   JobDispatcher dispatcher_{jobs_};
+  StandbyDriver standby_driver_{context_, make_executor()};
   RecentDeletions recent_deletions_;
   HoldExpirer holds_{context_};
   TenantService tenants_{context_};

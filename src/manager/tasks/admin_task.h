@@ -32,6 +32,9 @@ struct AdminContext : LeaderContext {
   JobDispatcher* dispatcher = nullptr;
 };
 
+// Runs an administrative request of the manager itself. The callback may run inside the call.
+using RequestExecutor = Callback<const proto::AdminRequest&, Callback<Result<>>>;
+
 // Waits, for a bounded time, until the gateways that are up have applied a change.
 class GatewayWait {
  public:

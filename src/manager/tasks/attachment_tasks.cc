@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/export_name.h"
+#include "manager/jobs/job_context.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/export_names.h"
 #include "manager/state/names.h"
@@ -69,14 +70,18 @@ Result<std::vector<Export>> resolve_exports(ClusterState& state,
   return exports;
 }
 
-Result<> check_attachable(ClusterState& state, VolumeState& volume, const std::string& gateway) {
+Result<> check_attachable(const AdminContext& context, VolumeState& volume,
+                          const std::string& gateway) {
   const proto::VolumeRecord& record = volume.record;
+  if (Result<> writable = context.jobs->standbys.check_not_standby(record.name()); !writable) {
+    return writable;
+  }
   if (!record.gateway().empty() && record.gateway() != gateway) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "volume '{}' is attached to gateway '{}'; detach it first", record.name(),
                       record.gateway());
   }
-  for (const VolumeState* peer : state.list_epoch_peers(volume)) {
+  for (const VolumeState* peer : context.state.list_epoch_peers(volume)) {
     if (record.gateway().empty()) {
       if (Result<> idle =
               check_not_migrating(*peer).and_then([&] { return check_volume_is_idle(*peer); });
@@ -172,7 +177,7 @@ class AttachTask final : public AdminTask {
   }
 
   Outcome grant_volume(VolumeState& volume, bool is_expired) {
-    if (Result<> attachable = check_attachable(state_, volume, gateway_.name); !attachable) {
+    if (Result<> attachable = check_attachable(context_, volume, gateway_.name); !attachable) {
       return attachable;
     }
     if (volume.record.gateway().empty()) {
@@ -416,7 +421,8 @@ Result<AdminTasks> plan_attachment(const AdminContext& context,
   AdminTasks tasks;
   for (Export& target : *exports) {
     if (target.snapshot_id == 0) {
-      if (Result<> attachable = check_attachable(state, *target.find_volume(state), gateway->name);
+      if (Result<> attachable =
+              check_attachable(context, *target.find_volume(state), gateway->name);
           !attachable) {
         return tl::unexpected(attachable.error());
       }

@@ -166,6 +166,12 @@ Result<> remove_repository(const AdminContext& context, const proto::AdminReques
                         schedule->name(), name);
     }
   }
+  for (const auto& [id, standby] : context.jobs->standbys.get_entries()) {
+    if (standby.record.repository() == name) {
+      return make_error(ErrorCode::kFailedPrecondition, "standby '{}' uses repository '{}'",
+                        standby.record.name(), name);
+    }
+  }
   for (const auto& [id, entry] : context.jobs->queue.get_jobs()) {
     if (entry.record.job().repository() == name && entry.record.batch_id() != 0) {
       return make_error(ErrorCode::kFailedPrecondition,
@@ -222,6 +228,11 @@ Result<AdminTasks> plan_job_start(const AdminContext& context, const proto::Admi
     *reply.mutable_job_listing()->mutable_batch() = *batch;
     return AdminTasks();
   }
+  for (const proto::StartJobs::Restore& restore : start.restores().restores()) {
+    if (Result<> writable = context.jobs->standbys.check_not_standby(restore.target()); !writable) {
+      return tl::unexpected(writable.error());
+    }
+  }
   return plan_jobs(*context.jobs, start)
       .and_then([&](std::vector<proto::Job> jobs) -> Result<AdminTasks> {
         if (queue.get_jobs().size() + jobs.size() > kMaxJobCount) {
@@ -275,7 +286,7 @@ proto::BackupStatus get_backup_status(const AdminContext& context) {
     }
     const auto limit = static_cast<int64_t>(2 * schedule->interval_seconds());
     auto& limits = max_age_seconds[schedule->repository()];
-    for (const VolumeState* volume : list_scheduled_volumes(context.state, *schedule)) {
+    for (const VolumeState* volume : list_scheduled_volumes(context, *schedule)) {
       int64_t& lowest_limit = limits.try_emplace(volume->record.id(), limit).first->second;
       lowest_limit = std::min(lowest_limit, limit);
     }

@@ -65,6 +65,9 @@ Result<> check_snapshot_deletable(const AdminContext& context, const VolumeState
   if (snapshot.is_protected()) {
     return refuse("is protected; unprotect it first");
   }
+  if (context.jobs->standbys.is_in_cut(volume, snapshot)) {
+    return refuse("is the recovery point of a standby volume");
+  }
   if (!snapshot.gateways().empty()) {
     return refuse(
         fmt::format("is attached to gateway '{}'; detach it first", snapshot.gateways(0)));

@@ -77,6 +77,26 @@ Result<> validate_schedule(ClusterState& state, const proto::Schedule& schedule)
   });
 }
 
+std::vector<VolumeState*> list_selected_volumes(ClusterState& state,
+                                                const proto::Schedule& schedule) {
+  if (!schedule.consistency_group().empty()) {
+    return state.list_consistency_group(schedule.consistency_group());
+  }
+  const absl::btree_set<std::string> names(schedule.volumes().begin(), schedule.volumes().end());
+  std::vector<VolumeState*> volumes;
+  if (names.empty()) {
+    for (const auto& [name, volume] : state.get_volumes()) {
+      volumes.push_back(volume);
+    }
+  }
+  for (const std::string& name : names) {
+    if (VolumeState* volume = state.find_volume(name)) {
+      volumes.push_back(volume);
+    }
+  }
+  return volumes;
+}
+
 const proto::SnapshotRecord* find_snapshot_if_ready(const VolumeState& volume,
                                                     const std::string& name) {
   const auto found = volume.snapshots.find(name);
@@ -125,27 +145,16 @@ void add_name(const VolumeState& volume, const std::string& snapshot,
 
 }  // namespace
 
-std::vector<VolumeState*> list_scheduled_volumes(ClusterState& state,
+std::vector<VolumeState*> list_scheduled_volumes(const AdminContext& context,
                                                  const proto::Schedule& schedule) {
-  if (!schedule.consistency_group().empty()) {
-    return state.list_consistency_group(schedule.consistency_group());
-  }
-  const absl::btree_set<std::string> names(schedule.volumes().begin(), schedule.volumes().end());
-  std::vector<VolumeState*> volumes;
-  if (names.empty()) {
-    for (const auto& [name, volume] : state.get_volumes()) {
-      volumes.push_back(volume);
-    }
-  }
-  for (const std::string& name : names) {
-    if (VolumeState* volume = state.find_volume(name)) {
-      volumes.push_back(volume);
-    }
-  }
+  std::vector<VolumeState*> volumes = list_selected_volumes(context.state, schedule);
+  std::erase_if(volumes, [&](const VolumeState* volume) {
+    return context.jobs->standbys.find_by_volume(volume->record.name()) != nullptr;
+  });
   return volumes;
 }
 
-SnapshotScheduler::SnapshotScheduler(const AdminContext& context, Executor executor)
+SnapshotScheduler::SnapshotScheduler(const AdminContext& context, RequestExecutor executor)
     : context_(context), executor_(std::move(executor)), timer_(context.runtime.loop) {}
 
 void SnapshotScheduler::load_schedules(const std::vector<proto::Schedule>& schedules) {
@@ -264,7 +273,7 @@ void SnapshotScheduler::check_schedules() {
 void SnapshotScheduler::start_run(Entry& entry, int64_t due_time) {
   const proto::Schedule& record = entry.record;
   if ((!record.consistency_group().empty() || !record.volumes().empty()) &&
-      list_scheduled_volumes(context_.state, record).empty()) {
+      list_selected_volumes(context_.state, record).empty()) {
     finish_run(entry, due_time,
                make_error(ErrorCode::kNotFound,
                           "none of its volumes exists, or its consistency group is empty"));
@@ -343,7 +352,7 @@ Result<> SnapshotScheduler::select_missing_snapshots(const proto::Schedule& sche
                                                      proto::SnapshotSelection& selection) const {
   selection.set_schedule(schedule.name());
   const std::string name = make_snapshot_name(schedule.name(), due_time);
-  const std::vector<VolumeState*> volumes = list_scheduled_volumes(context_.state, schedule);
+  const std::vector<VolumeState*> volumes = list_scheduled_volumes(context_, schedule);
   absl::btree_map<uint64_t, uint64_t> snapshot_ids;  // By consistency group.
   std::vector<std::string> foreign_names;
   absl::btree_set<uint64_t> recovered_group_ids;
@@ -412,7 +421,7 @@ proto::AdminRequest SnapshotScheduler::make_backup(const proto::Schedule& schedu
     return request;
   }
   const std::string name = make_snapshot_name(schedule.name(), due_time);
-  for (const VolumeState* volume : list_scheduled_volumes(context_.state, schedule)) {
+  for (const VolumeState* volume : list_scheduled_volumes(context_, schedule)) {
     const proto::SnapshotRecord* snapshot = find_snapshot_if_ready(*volume, name);
     if (snapshot != nullptr && is_from_latest_run(schedule, snapshot) &&
         !is_backup_started(*context_.jobs, schedule.repository(), *snapshot)) {
@@ -436,7 +445,7 @@ proto::AdminRequest SnapshotScheduler::make_deletion(const proto::Schedule& sche
   }
   const std::string new_name = make_snapshot_name(schedule.name(), due_time);
   request.mutable_delete_snapshots()->set_schedule(schedule.name());
-  for (const VolumeState* volume : list_scheduled_volumes(context_.state, schedule)) {
+  for (const VolumeState* volume : list_scheduled_volumes(context_, schedule)) {
     // Its groups may yet reveal that a snapshot has been protected since a backup of the catalog.
     if (!is_from_latest_run(schedule, find_snapshot_if_ready(*volume, new_name)) ||
         !is_record_confirmed(*volume)) {

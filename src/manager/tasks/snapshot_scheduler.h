@@ -8,8 +8,8 @@
 
 namespace steadydisk {
 
-// Omits the volumes that have been deleted since the schedule was set.
-std::vector<VolumeState*> list_scheduled_volumes(ClusterState& state,
+// Omits standby volumes, and those that have been deleted since the schedule was set.
+std::vector<VolumeState*> list_scheduled_volumes(const AdminContext& context,
                                                  const proto::Schedule& schedule);
 
 // Takes the snapshots of the schedules, starts their backups, and deletes the snapshots beyond each
@@ -19,10 +19,7 @@ std::vector<VolumeState*> list_scheduled_volumes(ClusterState& state,
 // succeeded for every volume. So any leader can repeat a run, which then does only what is missing.
 class SnapshotScheduler {
  public:
-  // Runs an administrative request. The callback may run inside the call.
-  using Executor = Callback<const proto::AdminRequest&, Callback<Result<>>>;
-
-  SnapshotScheduler(const AdminContext& context, Executor executor);
+  SnapshotScheduler(const AdminContext& context, RequestExecutor executor);
 
   void load_schedules(const std::vector<proto::Schedule>& schedules);
   Result<> change_schedules(const proto::AdminRequest& admin_request, proto::AdminReply& reply);
@@ -52,7 +49,7 @@ class SnapshotScheduler {
   proto::AdminRequest make_deletion(const proto::Schedule& schedule, int64_t due_time) const;
 
   const AdminContext& context_;
-  Executor executor_;
+  RequestExecutor executor_;
   std::map<std::string, Entry> entries_;
   Timer timer_;
 };

@@ -5,6 +5,7 @@
 #include "base/rare_path.h"
 #include "catalog/catalog_mark.h"
 #include "catalog/deleted_runs.h"
+#include "manager/jobs/job_context.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
@@ -624,6 +625,9 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
                   state.get_volume(target.volume_id)
                           .record.newest_deleted_snapshot()
                           .create_request_id() == request_id);
+        });
+        std::erase_if(targets, [&](const SnapshotTarget& target) {
+          return is_for_all && context.jobs->standbys.find_by_volume(target.volume_name) != nullptr;
         });
         return group_by_name(state, std::move(targets));
       });

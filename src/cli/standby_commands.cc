@@ -1,0 +1,238 @@
+#include <absl/strings/ascii.h>
+#include <absl/time/clock.h>
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+#include <set>
+#include <thread>
+
+#include "cli/backup_listing.h"
+#include "cli/output.h"
+#include "cli/progress_line.h"
+#include "cli/unit_options.h"
+#include "control/job_description.h"
+
+namespace steadydisk {
+namespace {
+
+using Change = proto::ChangeStandbys;
+using Standbys = google::protobuf::RepeatedPtrField<proto::Standby>;
+using Predicate = std::function<bool(const proto::Standby&)>;
+
+constexpr Duration kPollInterval = 200ms;
+
+struct StandbyArguments {
+  std::vector<std::string> volumes;
+  std::string consistency_group;
+  std::string repository;
+  std::string source_cluster;
+  std::string snapshot;
+  Duration max_lag = 60s;
+  bool is_wait_skipped = false;
+};
+
+Result<Standbys> send_change(const CommandContext& context, const StandbyArguments& arguments,
+                             Change::Action action) {
+  proto::AdminRequest request;
+  Change& change = *request.mutable_change_standbys();
+  change.set_action(action);
+  change.mutable_volumes()->Assign(arguments.volumes.begin(), arguments.volumes.end());
+  change.set_consistency_group(arguments.consistency_group);
+  change.set_repository(arguments.repository);
+  change.set_source_cluster(arguments.source_cluster);
+  change.set_max_lag_seconds(arguments.max_lag / 1s);
+  return context.send_request(std::move(request)).map([](proto::AdminReply reply) {
+    return std::move(*reply.mutable_standbys());
+  });
+}
+
+std::string get_state_name(const proto::Standby& standby) {
+  return standby.is_paused() ? "paused"
+                             : absl::AsciiStrToLower(proto::Standby::State_Name(standby.state()));
+}
+
+// A nonempty `state` replaces that of each standby.
+void print_standbys(const CommandContext& context, const Standbys& standbys,
+                    const std::string& state = "") {
+  Json array = Json::array();
+  std::vector<TableRow> rows = {
+      {"NAME", "STATE", "SNAPSHOT", "RECOVERY POINT (UTC)", "LAG", "REPOSITORY", "ERROR"}};
+  for (const proto::Standby& standby : standbys) {
+    const int64_t time = standby.cut_unix_seconds();
+    const int64_t lag_seconds = absl::ToUnixSeconds(absl::Now()) - time;
+    const std::string& snapshot = standby.members(0).snapshot();
+    const std::string state_name = state.empty() ? get_state_name(standby) : state;
+    Json& json = array.emplace_back(convert_to_json(standby));
+    json["state"] = state_name;
+    json["snapshot"] = time == 0 ? Json() : Json(snapshot);
+    json["lag_seconds"] = time == 0 ? Json() : Json(lag_seconds);
+    rows.push_back({standby.name(), state_name, snapshot, time == 0 ? "" : format_unix_time(time),
+                    time == 0 ? "" : absl::FormatDuration(absl::Seconds(lag_seconds)),
+                    standby.repository(), standby.last_error()});
+  }
+  context.is_json ? print_json(array) : print_table(rows);
+}
+
+// Returns the selected standbys once `is_done` holds for each. The manager repeats a failed step,
+// so an error ends only the wait, and only if `stops_at_error`.
+Result<Standbys> wait_for_standbys(const CommandContext& context, const StandbyArguments& arguments,
+                                   const Predicate& is_done, bool stops_at_error = false) {
+  ProgressLine line;
+  int initial_count = 0;
+  std::set<std::string> shown_errors;
+  const auto show_error = [&](const std::string& error) {
+    if (shown_errors.insert(error).second) {
+      fmt::print(stderr, "waiting: {}\n", error);
+    }
+  };
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    Result<Standbys> standbys = send_change(context, arguments, Change::LIST);
+    if (!standbys && standbys.error().code == ErrorCode::kUnavailable) {
+      show_error(standbys.error().message);
+      continue;
+    }
+    if (!standbys || arguments.is_wait_skipped || std::ranges::all_of(*standbys, is_done)) {
+      return standbys;
+    }
+    initial_count = std::max(initial_count, standbys->size());
+    line("waiting", initial_count - standbys->size() + std::ranges::count_if(*standbys, is_done),
+         initial_count);
+    for (const proto::Standby& standby : *standbys) {
+      if (is_done(standby) || standby.last_error().empty()) {
+        continue;
+      }
+      const std::string error =
+          fmt::format("standby '{}': {}", standby.name(), standby.last_error());
+      if (stops_at_error) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "{}. It keeps trying, until `steadydisk standby remove`", error);
+      }
+      show_error(error);
+    }
+  }
+}
+
+bool has_cut(const proto::Standby& standby) { return standby.cut_unix_seconds() != 0; }
+
+// The volumes of the group's newest backup.
+Result<std::vector<std::string>> find_group_members(const CommandContext& context,
+                                                    const StandbyArguments& arguments) {
+  BackupSelections everything;
+  everything.Add();
+  const auto page = fetch_backup_pages(context, arguments.repository, everything);
+  if (!page) {
+    return tl::unexpected(page.error());
+  }
+  int64_t newest_time = 0;
+  std::set<std::string> volumes;
+  for (const proto::BackupInfo& info : page->backups()) {
+    if (info.consistency_group() == arguments.consistency_group &&
+        info.created_unix_seconds() >= newest_time &&
+        (arguments.source_cluster.empty() ||
+         arguments.source_cluster == get_lineage_cluster(info.id()))) {
+      if (std::exchange(newest_time, info.created_unix_seconds()) < info.created_unix_seconds()) {
+        volumes.clear();
+      }
+      volumes.insert(info.volume());
+    }
+  }
+  if (volumes.empty()) {
+    return make_error(ErrorCode::kNotFound,
+                      "repository '{}' has no backup of consistency group '{}'",
+                      arguments.repository, arguments.consistency_group);
+  }
+  return std::vector<std::string>(volumes.begin(), volumes.end());
+}
+
+Result<> start_following(const CommandContext& context, const StandbyArguments& arguments,
+                         Change::Action action) {
+  return send_change(context, arguments, action)
+      .and_then([&](const Standbys&) {
+        return wait_for_standbys(context, arguments, has_cut,
+                                 /*stops_at_error=*/action == Change::CREATE);
+      })
+      .map([&](const Standbys& standbys) { print_standbys(context, standbys); });
+}
+
+Result<> run_create(const CommandContext& context, StandbyArguments& arguments) {
+  return (arguments.consistency_group.empty() ? arguments.volumes
+                                              : find_group_members(context, arguments))
+      .and_then([&](const std::vector<std::string>& volumes) {
+        arguments.volumes = volumes;
+        return start_following(context, arguments, Change::CREATE);
+      });
+}
+
+Result<> run_demote(const CommandContext& context, const StandbyArguments& arguments) {
+  return start_following(context, arguments, Change::DEMOTE);
+}
+
+Result<> run_promote(const CommandContext& context, const StandbyArguments& arguments) {
+  const auto has_snapshot = [&](const proto::Standby& standby) {
+    return arguments.snapshot.empty() || standby.source_snapshot() == arguments.snapshot;
+  };
+  return wait_for_standbys(context, arguments, has_snapshot)
+      .and_then([&](const Standbys&) { return send_change(context, arguments, Change::PROMOTE); })
+      .and_then([&](const Standbys& promoted) {
+        return wait_for_standbys(context, arguments, [](const proto::Standby&) { return false; })
+            .map([&](const Standbys&) {
+              print_standbys(context, promoted, arguments.is_wait_skipped ? "" : "promoted");
+            });
+      });
+}
+
+template <Change::Action kAction>
+Result<> run_action(const CommandContext& context, const StandbyArguments& arguments) {
+  return send_change(context, arguments, kAction).map([&](const Standbys& standbys) {
+    print_standbys(context, standbys);
+  });
+}
+
+}  // namespace
+
+void add_standby_commands(CLI::App& app, CommandContext& context) {
+  CLI::App& group =
+      add_command_group(app, "standby", "Keep volumes current with another cluster's backups");
+  const auto arguments = std::make_shared<StandbyArguments>();
+  const auto add_command = context.bind_command_group(group, arguments);
+  const CLI::Validator validator = make_name_validator();
+
+  CLI::App& create = add_command("create", "Create volumes that follow backups", run_create);
+  CLI::App& promote = add_command("promote", "Make standby volumes writable", run_promote);
+  CLI::App& demote = add_command("demote", "Snapshot volumes, and make them standbys", run_demote);
+  CLI::App& status = add_command("status", "Show the recovery points", run_action<Change::LIST>);
+  CLI::App& remove = add_command("remove", "Stop following, and leave the volumes as they are",
+                                 run_action<Change::REMOVE>);
+  CLI::App& resume =
+      add_command("resume", "Continue after a catalog restore", run_action<Change::RESUME>);
+  for (CLI::App* command : {&create, &promote, &demote, &status, &remove, &resume}) {
+    CLI::Option_group& scope = *command->add_option_group("Volumes");
+    scope.add_option("VOLUME", arguments->volumes, "Named alike at both sites")->check(validator);
+    scope
+        .add_option("--consistency-group", arguments->consistency_group,
+                    "Every volume in this group")
+        ->check(validator);
+    scope.require_option(command == &status ? 0 : 1, 1);
+  }
+  for (CLI::App* command : {&create, &demote}) {
+    command->add_option("--repository", arguments->repository, "Has the other cluster's backups")
+        ->required()
+        ->check(validator);
+    command
+        ->add_option("--source-cluster", arguments->source_cluster,
+                     "The second part of a backup's id, if several clusters use these names")
+        ->check(validator);
+    add_duration_option(*command, "--max-lag", arguments->max_lag,
+                        "An older recovery point is overdue; default: 60s");
+  }
+  for (CLI::App* command : {&create, &promote, &demote}) {
+    command->add_flag("--no-wait", arguments->is_wait_skipped, "Return once the change is saved");
+  }
+  promote.add_option("--at", arguments->snapshot, "First wait until this is the recovery point")
+      ->type_name("SNAPSHOT")
+      ->check(validator)
+      ->excludes("--no-wait");
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,93 @@
+#include "manager/jobs/standby_table.h"
+
+#include <algorithm>
+
+namespace steadydisk {
+
+void StandbyTable::load_records(const std::vector<proto::Standby>& records) {
+  for (const proto::Standby& record : records) {
+    insert_standby(record);
+  }
+}
+
+StandbyEntry* StandbyTable::find_by_volume(const std::string& name) const {
+  const auto entry = entries_by_volume_.find(name);
+  return entry == entries_by_volume_.end() ? nullptr : entry->second;
+}
+
+StandbyEntry* StandbyTable::find_by_consistency_group(const std::string& name) const {
+  const auto entry = entries_by_group_.find(name);
+  return entry == entries_by_group_.end() ? nullptr : entry->second;
+}
+
+proto::Standby StandbyTable::describe_standby(const StandbyEntry& entry) const {
+  proto::Standby standby = entry.record;
+  standby.set_last_error(
+      !standby.is_paused()
+          ? entry.last_error
+          : "it is paused since a catalog restore; run `steadydisk standby remove` if it was "
+            "promoted after that catalog's backup, and otherwise `steadydisk standby resume`");
+  const int64_t start_time =
+      standby.cut_unix_seconds() != 0 ? standby.cut_unix_seconds() : standby.created_unix_seconds();
+  standby.set_is_overdue(context_.get_unix_seconds() - start_time >
+                         static_cast<int64_t>(standby.max_lag_seconds()));
+  return standby;
+}
+
+void StandbyTable::insert_standby(const proto::Standby& record) {
+  StandbyEntry& entry = entries_[record.id()];
+  entry.record = record;
+  for (const proto::Standby::Member& member : record.members()) {
+    entries_by_volume_[member.volume()] = &entry;
+  }
+  if (!record.consistency_group().empty()) {
+    entries_by_group_[record.consistency_group()] = &entry;
+  }
+}
+
+void StandbyTable::add_standby(const proto::Standby& record) {
+  insert_standby(record);
+  context_.state.get_writer().put_record(record);
+}
+
+void StandbyTable::save_standby(const StandbyEntry& entry) const {
+  context_.state.get_writer().put_record(entry.record);
+}
+
+void StandbyTable::erase_standby(const StandbyEntry& entry) {
+  for (const proto::Standby::Member& member : entry.record.members()) {
+    entries_by_volume_.erase(member.volume());
+  }
+  entries_by_group_.erase(entry.record.consistency_group());
+  context_.state.get_writer().erase_record(entry.record);
+  entries_.erase(entry.record.id());
+}
+
+Result<> StandbyTable::check_not_standby(const std::string& volume_name) const {
+  if (find_by_volume(volume_name) == nullptr) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "volume '{}' is a standby; promote it first, or clone its snapshot",
+                    volume_name);
+}
+
+bool StandbyTable::is_in_cut(const VolumeState& volume,
+                             const proto::SnapshotRecord& snapshot) const {
+  const StandbyEntry* entry = find_by_volume(volume.record.name());
+  return entry != nullptr && std::ranges::any_of(entry->record.members(), [&](const auto& member) {
+           return find_cut_snapshot(member) == &snapshot;
+         });
+}
+
+const proto::SnapshotRecord* StandbyTable::find_cut_snapshot(
+    const proto::Standby::Member& member) const {
+  const VolumeState* volume = context_.state.find_volume(member.volume());
+  if (volume == nullptr || !volume->snapshots.contains(member.snapshot())) {
+    return nullptr;
+  }
+  const proto::SnapshotRecord& snapshot = volume->snapshots.at(member.snapshot());
+  return snapshot.is_ready() && snapshot.identity() == member.identity() ? &snapshot : nullptr;
+}
+
+}  // namespace steadydisk

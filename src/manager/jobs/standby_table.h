@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "manager/server/leader_context.h"
+
+namespace steadydisk {
+
+struct StandbyEntry {
+  proto::Standby record;
+  // The remaining fields are StandbyDriver's.
+  std::string last_error;
+  uint32_t failure_count = 0;
+  Instant next_step_time;
+  uint64_t job_id = 0;
+  bool is_step_running = false;
+  bool has_revert_started = false;
+  Lifetime lifetime;  // Of the running step.
+};
+
+// The catalog's standbys. A member's name is reserved even while its volume does not exist.
+class StandbyTable {
+ public:
+  explicit StandbyTable(const LeaderContext& context) : context_(context) {}
+
+  void load_records(const std::vector<proto::Standby>& records);
+
+  std::map<uint64_t, StandbyEntry>& get_entries() { return entries_; }
+  const std::map<uint64_t, StandbyEntry>& get_entries() const { return entries_; }
+  StandbyEntry* find_by_volume(const std::string& name) const;
+  StandbyEntry* find_by_consistency_group(const std::string& name) const;
+  // With the fields of a listing.
+  proto::Standby describe_standby(const StandbyEntry& entry) const;
+
+  void add_standby(const proto::Standby& record);
+  void save_standby(const StandbyEntry& entry) const;
+  void erase_standby(const StandbyEntry& entry);
+
+  Result<> check_not_standby(const std::string& volume_name) const;
+  bool is_in_cut(const VolumeState& volume, const proto::SnapshotRecord& snapshot) const;
+  // Null unless the member's snapshot exists and is ready.
+  const proto::SnapshotRecord* find_cut_snapshot(const proto::Standby::Member& member) const;
+
+ private:
+  void insert_standby(const proto::Standby& record);
+
+  const LeaderContext& context_;
+  std::map<uint64_t, StandbyEntry> entries_;
+  std::map<std::string, StandbyEntry*> entries_by_volume_;
+  std::map<std::string, StandbyEntry*> entries_by_group_;
+};
+
+}  // namespace steadydisk

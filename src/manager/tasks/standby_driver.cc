@@ -1,0 +1,283 @@
+#include "manager/tasks/standby_driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/backoff.h"
+#include "control/job_description.h"
+#include "manager/jobs/job_dispatcher.h"
+#include "manager/tasks/snapshot_protection.h"
+
+namespace steadydisk {
+namespace {
+
+using StandbyMember = proto::Standby::Member;
+
+constexpr Duration kStepInterval = 100ms;
+constexpr Duration kMaxRetryDelay = 30s;
+constexpr Duration kDeletionInterval = 5s;
+// Polling adds at most this share of max_lag_seconds to the lag.
+constexpr int kPollsPerMaxLag = 20;
+constexpr Duration kMaxPollInterval = 1min;
+constexpr size_t kMaxRunningRequestCount = 256;
+
+void add_name(const std::string& volume, const std::string& snapshot,
+              proto::SnapshotSelection& selection) {
+  proto::SnapshotName& name = *selection.add_names();
+  name.set_volume(volume);
+  name.set_snapshot(snapshot);
+}
+
+bool is_expired(const StandbyTable& table, const StandbyMember& member,
+                const proto::SnapshotRecord& snapshot) {
+  const proto::SnapshotRecord* cut = table.find_cut_snapshot(member);
+  return cut != nullptr && snapshot.epoch() > member.demotion_epoch() &&
+         snapshot.epoch() < cut->epoch();
+}
+
+proto::StandbyJob::LocalVolume describe_volume(const StandbyTable& table,
+                                               const StandbyMember& member,
+                                               const VolumeState& volume) {
+  proto::StandbyJob::LocalVolume local;
+  local.set_size_bytes(volume.record.size_bytes());
+  local.set_has_unfinished_import(volume.record.has_import_state());
+  local.set_import_identity(volume.record.import_state().identity());
+  local.set_import_base_snapshot(volume.record.import_state().base_snapshot());
+  std::vector<const proto::SnapshotRecord*> snapshots;
+  for (const auto& [name, snapshot] : volume.snapshots) {
+    if (snapshot.is_ready()) {
+      snapshots.push_back(&snapshot);
+    }
+  }
+  std::ranges::sort(snapshots, {}, &proto::SnapshotRecord::epoch);
+  const proto::SnapshotRecord* cut = table.find_cut_snapshot(member);
+  for (const proto::SnapshotRecord* snapshot : snapshots) {
+    proto::StandbyJob::LocalSnapshot& description = *local.add_snapshots();
+    description.set_name(snapshot->name());
+    description.set_identity(snapshot->identity());
+    description.set_is_after_cut(snapshot->epoch() >
+                                 (cut != nullptr ? cut->epoch() : member.demotion_epoch()));
+    description.set_is_expired(is_expired(table, member, *snapshot));
+  }
+  return local;
+}
+
+// A former leader has left them, and they would block each import and revert.
+proto::AdminRequest make_pending_snapshot_deletion(ClusterState& state,
+                                                   const proto::Standby& standby) {
+  proto::AdminRequest request;
+  for (const StandbyMember& member : standby.members()) {
+    const VolumeState* volume = state.find_volume(member.volume());
+    if (volume == nullptr) {
+      continue;
+    }
+    for (const auto& [name, snapshot] : volume->snapshots) {
+      if (!snapshot.is_ready()) {
+        add_name(member.volume(), name, *request.mutable_delete_snapshots());
+      }
+    }
+  }
+  return request;
+}
+
+Duration get_poll_interval(const proto::Standby& standby) {
+  return std::min(kMaxPollInterval,
+                  Duration(std::chrono::seconds(standby.max_lag_seconds())) / kPollsPerMaxLag);
+}
+
+}  // namespace
+
+void StandbyDriver::schedule_step() {
+  if (!timer_.is_pending() && !context_.jobs->standbys.get_entries().empty()) {
+    timer_.start(kStepInterval, [this] { start_due_steps(); });
+  }
+}
+
+void StandbyDriver::start_due_steps() {
+  const Instant now = context_.get_time();
+  auto& entries = context_.jobs->standbys.get_entries();
+  for (auto next = entries.begin();
+       next != entries.end() && running_request_count_ < kMaxRunningRequestCount;) {
+    StandbyEntry& entry = (next++)->second;  // A promotion's last step erases it.
+    if (entry.is_step_running || now < entry.next_step_time || entry.record.is_paused()) {
+      continue;
+    }
+    if (const auto deletion = make_pending_snapshot_deletion(context_.state, entry.record);
+        deletion.has_delete_snapshots()) {
+      run_request(entry, deletion);
+    } else if (entry.record.state() == proto::Standby::DEMOTING) {
+      advance_demotion(entry);
+    } else if (entry.record.state() == proto::Standby::PROMOTING) {
+      advance_promotion(entry);
+    } else {
+      start_update(entry);
+    }
+  }
+  if (now >= next_deletion_time_) {
+    delete_expired_snapshots();
+  }
+  schedule_step();
+}
+
+void StandbyDriver::start_update(StandbyEntry& entry) {
+  const proto::Standby& standby = entry.record;
+  proto::Job job;
+  job.set_repository(standby.repository());
+  *job.mutable_standby()->mutable_standby() = standby;
+  job.mutable_standby()->set_own_cluster(format_lineage_cluster(context_.state.get_cluster_id()));
+  for (const StandbyMember& member : standby.members()) {
+    job.add_volumes()->set_name(member.volume());
+    proto::StandbyJob::LocalVolume& local = *job.mutable_standby()->add_volumes();
+    if (const VolumeState* volume = context_.state.find_volume(member.volume())) {
+      local = describe_volume(context_.jobs->standbys, member, *volume);
+    }
+  }
+  JobEntry& added =
+      context_.jobs->queue.add_job(std::move(job), /*batch_id=*/0,
+                                   context_.get_unix_seconds() + get_poll_interval(standby) / 1s);
+  added.on_result = entry.lifetime.bind([this, &entry](const proto::JobResult& result) {
+    entry.next_step_time = context_.get_time() + get_poll_interval(entry.record);
+    finish_step(entry, get_job_status(result).and_then([&] {
+      return result.has_advanced_standby() ? record_cut(entry, result.advanced_standby())
+                                           : Result<>();
+    }));
+  });
+  entry.job_id = added.record.id();
+  entry.is_step_running = true;
+  context_.dispatcher->schedule_dispatch();
+}
+
+Result<> StandbyDriver::record_cut(StandbyEntry& entry, const proto::Standby& advanced) const {
+  proto::Standby record = entry.record;
+  record.set_source_snapshot(advanced.source_snapshot());
+  for (int index = 0; index < record.members_size(); ++index) {
+    const StandbyMember reported =
+        index < advanced.members_size() ? advanced.members(index) : StandbyMember();
+    StandbyMember& member = *record.mutable_members(index);
+    member.set_snapshot(reported.snapshot());
+    member.set_identity(reported.identity());
+    member.set_backup_id(reported.backup_id());
+    const proto::SnapshotRecord* snapshot = context_.jobs->standbys.find_cut_snapshot(member);
+    if (snapshot == nullptr) {
+      return make_error(ErrorCode::kNotFound, "snapshot '{}@{}' has been deleted", member.volume(),
+                        member.snapshot());
+    }
+    record.set_cut_unix_seconds(snapshot->created_unix_seconds());
+  }
+  entry.record = std::move(record);
+  context_.jobs->standbys.save_standby(entry);
+  return {};
+}
+
+void StandbyDriver::advance_demotion(StandbyEntry& entry) {
+  proto::AdminRequest creation;
+  proto::AdminRequest protection;
+  proto::Standby record = entry.record;
+  for (StandbyMember& member : *record.mutable_members()) {
+    const VolumeState* volume = context_.state.find_volume(member.volume());
+    if (volume == nullptr || !volume->snapshots.contains(member.snapshot())) {
+      add_name(member.volume(), member.snapshot(), *creation.mutable_create_snapshots());
+      continue;
+    }
+    const proto::SnapshotRecord& snapshot = volume->snapshots.at(member.snapshot());
+    if (!snapshot.is_protected()) {
+      protection.mutable_protect_snapshots()->add_names(member.volume() + "@" + member.snapshot());
+      protection.mutable_protect_snapshots()->set_is_protected(true);
+    }
+    member.set_identity(snapshot.identity());
+    member.set_demotion_epoch(snapshot.epoch());
+    record.set_cut_unix_seconds(snapshot.created_unix_seconds());
+  }
+  if (creation.has_create_snapshots() || protection.has_protect_snapshots()) {
+    run_request(entry, creation.has_create_snapshots() ? creation : protection);
+    return;
+  }
+  record.set_state(proto::Standby::FOLLOWING);
+  entry.record = std::move(record);
+  context_.jobs->standbys.save_standby(entry);
+}
+
+// It needs neither a worker nor the repository, which may have been lost with the first site.
+void StandbyDriver::advance_promotion(StandbyEntry& entry) {
+  proto::AdminRequest revert;
+  for (const StandbyMember& member : entry.record.members()) {
+    add_name(member.volume(), member.snapshot(), *revert.mutable_revert_volumes());
+    const VolumeState* volume = context_.state.find_volume(member.volume());
+    if (volume != nullptr && volume->record.has_import_state()) {
+      proto::AdminRequest cancellation;
+      proto::ChangeImport& change = *cancellation.mutable_change_import();
+      change.set_action(proto::ChangeImport::CANCEL);
+      change.set_volume(member.volume());
+      change.set_grant(volume->record.import_state().grant());
+      run_request(entry, cancellation);
+      return;
+    }
+    if (volume != nullptr && volume->record.has_revert() && entry.has_revert_started) {
+      return;
+    }
+  }
+  if (entry.has_revert_started) {
+    context_.jobs->standbys.erase_standby(entry);
+  } else {
+    run_request(entry, revert);
+  }
+}
+
+void StandbyDriver::run_request(StandbyEntry& entry, const proto::AdminRequest& request) {
+  entry.is_step_running = true;
+  ++running_request_count_;
+  auto on_done = entry.lifetime.bind(
+      [this, &entry, is_revert = request.has_revert_volumes()](const Result<>& result) {
+        entry.has_revert_started = is_revert && result;
+        finish_step(entry, result);
+      });
+  executor_(request, [this, on_done = std::move(on_done)](const Result<>& result) mutable {
+    --running_request_count_;
+    on_done(result);
+  });
+}
+
+void StandbyDriver::finish_step(StandbyEntry& entry, const Result<>& result) {
+  entry.is_step_running = false;
+  entry.last_error = result ? "" : format_job_error(result.error());
+  if (result) {
+    entry.failure_count = 0;
+  } else {
+    entry.next_step_time =
+        context_.get_time() + compute_backoff(1s, entry.failure_count++, kMaxRetryDelay);
+  }
+}
+
+// One request for all standbys, since the catalog remembers only the latest deletion requests.
+void StandbyDriver::delete_expired_snapshots() {
+  const StandbyTable& table = context_.jobs->standbys;
+  proto::AdminRequest request;
+  for (const auto& [id, entry] : table.get_entries()) {
+    for (const StandbyMember& member : entry.record.members()) {
+      const VolumeState* volume = context_.state.find_volume(member.volume());
+      if (volume == nullptr || entry.record.is_paused()) {
+        continue;
+      }
+      for (const auto& [name, snapshot] : volume->snapshots) {
+        if (is_expired(table, member, snapshot) &&
+            check_snapshot_deletable(context_, *volume, snapshot, /*ignores_readers=*/false)) {
+          add_name(member.volume(), name, *request.mutable_delete_snapshots());
+        }
+      }
+    }
+  }
+  next_deletion_time_ = context_.get_time() + kDeletionInterval;
+  if (request.has_delete_snapshots()) {
+    next_deletion_time_ = Instant::max();
+    executor_(request, [this](const Result<>& result) {
+      if (!result) {
+        spdlog::warn("cannot delete the expired snapshots of standbys: {}", result.error().message);
+      }
+      next_deletion_time_ = context_.get_time() + kDeletionInterval;
+    });
+  }
+}
+
+}  // namespace steadydisk

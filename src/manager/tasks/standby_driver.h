@@ -1,0 +1,34 @@
+#pragma once
+
+#include "manager/jobs/standby_table.h"
+#include "manager/tasks/admin_task.h"
+
+namespace steadydisk {
+
+// Advances each standby, one step at a time: it polls the repository with a job, or completes a
+// demotion or a promotion. A step depends only on the catalog, so any leader can continue.
+class StandbyDriver {
+ public:
+  StandbyDriver(const AdminContext& context, RequestExecutor executor)
+      : context_(context), executor_(std::move(executor)), timer_(context.runtime.loop) {}
+
+  void schedule_step();
+
+ private:
+  void start_due_steps();
+  void start_update(StandbyEntry& entry);
+  Result<> record_cut(StandbyEntry& entry, const proto::Standby& advanced) const;
+  void advance_demotion(StandbyEntry& entry);
+  void advance_promotion(StandbyEntry& entry);
+  void run_request(StandbyEntry& entry, const proto::AdminRequest& request);
+  void finish_step(StandbyEntry& entry, const Result<>& result);
+  void delete_expired_snapshots();
+
+  const AdminContext& context_;
+  RequestExecutor executor_;
+  size_t running_request_count_ = 0;
+  Instant next_deletion_time_;
+  Timer timer_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,316 @@
+#include "manager/tasks/standby_requests.h"
+
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "access/request_descriptor.h"
+#include "catalog/record_limits.h"
+#include "manager/jobs/job_context.h"
+#include "manager/state/names.h"
+#include "manager/state/volume_guards.h"
+#include "manager/tasks/listing.h"
+
+namespace steadydisk {
+namespace {
+
+using Change = proto::ChangeStandbys;
+using Entries = std::vector<StandbyEntry*>;
+
+constexpr size_t kMaxStandbyCount = 20'000;
+constexpr uint64_t kMaxLagSeconds = uint64_t{366} * 24 * 3600;
+constexpr size_t kMaxClusterLength = 16;
+
+Result<> check_new_member(const AdminContext& context, const proto::Standby& standby,
+                          const proto::Standby::Member& member) {
+  const std::string& name = member.volume();
+  if (context.jobs->standbys.find_by_volume(name) != nullptr) {
+    return make_error(ErrorCode::kAlreadyExists, "volume '{}' is a standby already", name);
+  }
+  if (standby.state() != proto::Standby::DEMOTING) {
+    if (context.state.find_volume(name) != nullptr) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "volume '{}' already exists; `standby demote` makes it a standby", name);
+    }
+    return validate_owned_name("volume", name);
+  }
+  return find_ready_volume(context.state, name)
+      .and_then([&](const VolumeState* volume) -> Result<> {
+        const proto::VolumeRecord& record = volume->record;
+        if (!record.gateway().empty()) {
+          return make_error(ErrorCode::kFailedPrecondition,
+                            "volume '{}' is attached to gateway '{}'; detach it first", name,
+                            record.gateway());
+        }
+        if (record.consistency_group() != standby.consistency_group()) {
+          return make_error(ErrorCode::kFailedPrecondition,
+                            "volume '{}' needs --consistency-group {}", name,
+                            record.consistency_group());
+        }
+        // The snapshot must follow the last write of a former attachment.
+        if (record.is_fence_pending() || volume->snapshots.contains(member.snapshot())) {
+          return make_error(ErrorCode::kUnavailable,
+                            "volume '{}' has just been detached or demoted; try again", name);
+        }
+        return check_volume_is_idle(*volume);
+      });
+}
+
+// One for a consistency group, and otherwise one for each volume.
+std::vector<proto::Standby> make_standbys(const AdminContext& context, const Change& change,
+                                          const std::vector<std::string>& names) {
+  const bool is_demotion = change.action() == Change::DEMOTE;
+  const std::string& group = change.consistency_group();
+  std::vector<proto::Standby> standbys;
+  for (const std::string& name : names) {
+    proto::Standby& standby =
+        group.empty() || standbys.empty() ? standbys.emplace_back() : standbys.back();
+    standby.set_name(group.empty() ? name : group);
+    standby.set_consistency_group(group);
+    standby.set_repository(change.repository());
+    standby.set_source_cluster(change.source_cluster());
+    standby.set_max_lag_seconds(change.max_lag_seconds());
+    standby.set_state(is_demotion ? proto::Standby::DEMOTING : proto::Standby::FOLLOWING);
+    standby.add_members()->set_volume(name);
+  }
+  const int64_t now = context.get_unix_seconds();
+  const std::string snapshot =
+      absl::FormatTime("demoted-%Y%m%d-%H%M%S", absl::FromUnixSeconds(now), absl::UTCTimeZone());
+  for (proto::Standby& standby : standbys) {
+    standby.set_created_unix_seconds(now);
+    for (proto::Standby::Member& member : *standby.mutable_members()) {
+      member.set_snapshot(is_demotion ? snapshot : "");
+    }
+  }
+  return standbys;
+}
+
+Result<> check_new_group(const AdminContext& context, const Change& change) {
+  const std::string& group = change.consistency_group();
+  if (group.empty()) {
+    return {};
+  }
+  const bool exists = !context.state.list_consistency_group(group).empty();
+  if (change.action() == Change::DEMOTE) {
+    return exists
+               ? Result<>()
+               : make_error(ErrorCode::kNotFound, "consistency group '{}' does not exist", group);
+  }
+  if (exists || context.jobs->standbys.find_by_consistency_group(group) != nullptr) {
+    return make_error(ErrorCode::kAlreadyExists, "consistency group '{}' already exists", group);
+  }
+  if (change.volumes_size() > static_cast<int>(kMaxConsistencyGroupSize)) {
+    return make_error(ErrorCode::kInvalidArgument, "a consistency group has at most {} volumes",
+                      kMaxConsistencyGroupSize);
+  }
+  return validate_owned_name("consistency group", group);
+}
+
+Result<> add_standbys(const AdminContext& context, const Change& change) {
+  std::vector<std::string> names(change.volumes().begin(), change.volumes().end());
+  for (const VolumeState* volume :
+       context.state.list_consistency_group(change.consistency_group())) {
+    names.push_back(volume->record.name());
+  }
+  std::ranges::sort(names);
+  std::vector<proto::Standby> standbys = make_standbys(context, change, names);
+  if (change.max_lag_seconds() == 0 || change.max_lag_seconds() > kMaxLagSeconds ||
+      change.source_cluster().size() > kMaxClusterLength) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "max_lag_seconds={} must be from 1 to {}, and the source cluster have at most "
+        "{} digits",
+        change.max_lag_seconds(), kMaxLagSeconds, kMaxClusterLength);
+  }
+  if (context.jobs->standbys.get_entries().size() + standbys.size() > kMaxStandbyCount) {
+    return make_error(ErrorCode::kFailedPrecondition, "a cluster has at most {} standbys",
+                      kMaxStandbyCount);
+  }
+  Result<> result = context.jobs->repositories.find_repository(change.repository())
+                        .and_then([&](const auto*) { return check_new_group(context, change); })
+                        .and_then([&] { return validate_name_list(names); });
+  for (const proto::Standby& standby : standbys) {
+    for (const proto::Standby::Member& member : standby.members()) {
+      result = result.and_then([&] { return check_new_member(context, standby, member); });
+    }
+  }
+  return result.map([&] {
+    for (proto::Standby& standby : standbys) {
+      standby.set_id(context.state.allocate_id());
+      context.jobs->standbys.add_standby(standby);
+    }
+  });
+}
+
+// Unless `is_strict`, it omits the names that are not those of standbys.
+Result<Entries> select_standbys(StandbyTable& table, const Change& change, bool is_strict) {
+  Entries entries;
+  const std::string& group = change.consistency_group();
+  if (StandbyEntry* entry = table.find_by_consistency_group(group)) {
+    return Entries{entry};
+  }
+  if (is_strict && (!group.empty() || change.volumes().empty())) {
+    return make_error(ErrorCode::kNotFound, "consistency group '{}' is not a standby", group);
+  }
+  for (const std::string& name : change.volumes()) {
+    StandbyEntry* entry = table.find_by_volume(name);
+    if (is_strict && entry == nullptr) {
+      return make_error(ErrorCode::kNotFound, "volume '{}' is not a standby", name);
+    }
+    if (is_strict && !entry->record.consistency_group().empty()) {
+      return make_error(ErrorCode::kFailedPrecondition, "volume '{}' needs --consistency-group {}",
+                        name, entry->record.consistency_group());
+    }
+    if (entry != nullptr) {
+      entries.push_back(entry);
+    }
+  }
+  if (group.empty() && change.volumes().empty()) {
+    for (auto& [id, entry] : table.get_entries()) {
+      entries.push_back(&entry);
+    }
+  }
+  std::ranges::sort(entries, {}, [](const StandbyEntry* entry) { return entry->record.id(); });
+  entries.erase(std::unique(entries.begin(), entries.end()), entries.end());
+  return entries;
+}
+
+Result<> check_promotable(const StandbyTable& table, const StandbyEntry& entry) {
+  const proto::Standby& record = entry.record;
+  if (record.is_paused()) {
+    return make_error(ErrorCode::kFailedPrecondition, "standby '{}' was not promoted: {}",
+                      record.name(), table.describe_standby(entry).last_error());
+  }
+  for (const proto::Standby::Member& member : record.members()) {
+    if (table.find_cut_snapshot(member) == nullptr) {
+      return make_error(ErrorCode::kFailedPrecondition, "standby '{}' has no recovery point yet",
+                        record.name());
+    }
+  }
+  return {};
+}
+
+// The job's worker gets no further request accepted, and a promotion's revert fences its writes.
+void cancel_step(JobQueue& queue, StandbyEntry& entry) {
+  entry.lifetime.reset();
+  if (JobEntry* job = queue.find_job(entry.job_id)) {
+    queue.finish_job(*job, {});
+  }
+  entry.is_step_running = false;
+  entry.next_step_time = {};
+  entry.last_error.clear();
+  entry.failure_count = 0;
+}
+
+Result<> change_existing_standbys(JobContext& jobs, const Change& change, const Entries& entries) {
+  for (const StandbyEntry* entry : entries) {
+    if (Result<> promotable = check_promotable(jobs.standbys, *entry);
+        !promotable && change.action() == Change::PROMOTE) {
+      return promotable;
+    }
+    // Its revert may have been accepted, and would then overwrite the volume's next user.
+    if (change.action() == Change::REMOVE && entry->is_step_running &&
+        entry->record.state() == proto::Standby::PROMOTING) {
+      return make_error(ErrorCode::kUnavailable, "standby '{}' is being promoted; try again",
+                        entry->record.name());
+    }
+  }
+  for (StandbyEntry* entry : entries) {
+    if (change.action() == Change::REMOVE) {
+      cancel_step(jobs.queue, *entry);
+      jobs.standbys.erase_standby(*entry);
+      continue;
+    }
+    if (change.action() == Change::PROMOTE && entry->record.state() != proto::Standby::PROMOTING) {
+      cancel_step(jobs.queue, *entry);
+      entry->record.set_state(proto::Standby::PROMOTING);
+    }
+    entry->record.clear_is_paused();
+    jobs.standbys.save_standby(*entry);
+  }
+  return {};
+}
+
+// An attachment proves that the restored catalog has lost a promotion.
+Result<> check_resumable(const AdminContext& context, const Entries& entries) {
+  for (const StandbyEntry* entry : entries) {
+    for (const proto::Standby::Member& member : entry->record.members()) {
+      if (const VolumeState* volume = context.state.find_volume(member.volume());
+          volume != nullptr && !volume->record.gateway().empty()) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "volume '{}' is attached, so it has been promoted; run `steadydisk "
+                          "standby remove`",
+                          member.volume());
+      }
+    }
+  }
+  return {};
+}
+
+Result<> apply_change(const AdminContext& context, const Change& change) {
+  if (!Change::Action_IsValid(change.action())) {
+    return make_error(ErrorCode::kUnsupportedVersion, "this manager does not know action={}",
+                      static_cast<int>(change.action()));
+  }
+  if (change.action() == Change::CREATE || change.action() == Change::DEMOTE) {
+    return add_standbys(context, change);
+  }
+  return select_standbys(context.jobs->standbys, change, /*is_strict=*/true)
+      .and_then([&](const Entries& entries) {
+        return (change.action() == Change::RESUME ? check_resumable(context, entries) : Result<>())
+            .and_then([&] { return change_existing_standbys(*context.jobs, change, entries); });
+      });
+}
+
+bool may_change_contents(const proto::AdminRequest& request) {
+  return request.has_create_volumes() || request.has_delete_volumes() ||
+         request.has_resize_volume() || request.has_set_consistency_group() ||
+         request.has_create_snapshots() || request.has_revert_volumes() ||
+         request.has_abort_reverts() || request.has_change_import();
+}
+
+}  // namespace
+
+Result<> change_standbys(const AdminContext& context, const proto::AdminRequest& request,
+                         proto::AdminReply& reply) {
+  const Change& change = request.change_standbys();
+  // Like a deletion, a change that is repeated after a failover would find nothing to do.
+  if (change.action() != Change::LIST &&
+      context.state.find_deletion(request.request_id()) == nullptr) {
+    if (Result<> applied = apply_change(context, change); !applied) {
+      return applied;
+    }
+    context.state.add_deletion(request.request_id());
+  }
+  return select_standbys(context.jobs->standbys, change, /*is_strict=*/false)
+      .map([&](const Entries& entries) {
+        for (const StandbyEntry* entry : entries) {
+          *reply.add_standbys() = context.jobs->standbys.describe_standby(*entry);
+        }
+      });
+}
+
+Result<> check_no_standby_is_changed(const JobContext& jobs, const proto::AdminRequest& request) {
+  const JobEntry* sender = jobs.queue.find_attempt(request.job_attempt_id());
+  if (jobs.standbys.get_entries().empty() || !may_change_contents(request) ||
+      (sender != nullptr && sender->record.job().has_standby())) {
+    return {};
+  }
+  for (const RequestSubject& subject : describe_request(request).subjects) {
+    if (subject.scope == RequestSubject::Scope::kConsistencyGroup &&
+        jobs.standbys.find_by_consistency_group(subject.name) != nullptr) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "consistency group '{}' is a standby; promote it first", subject.name);
+    }
+    if (subject.scope == RequestSubject::Scope::kVolume && !subject.snapshot) {
+      if (Result<> writable = jobs.standbys.check_not_standby(subject.name); !writable) {
+        return writable;
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace steadydisk

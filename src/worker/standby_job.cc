@@ -1,0 +1,176 @@
+#include <algorithm>
+#include <vector>
+
+#include "backup/stream_import.h"
+#include "repository/layer_reader.h"
+#include "worker/attempt.h"
+#include "worker/standby_source.h"
+#include "worker/stream_conversion.h"
+
+namespace steadydisk::worker {
+namespace {
+
+using repository::BackupHeader;
+using repository::Layer;
+using repository::Lineage;
+
+// The changes of each increment, or else the target's whole contents.
+Result<std::vector<Layer>> read_layers(const Lineage& lineage, const ImportPlan& plan,
+                                       const BackupHeader& target) {
+  if (plan.job_numbers.empty()) {
+    return lineage.read_complete_manifest(target.id.number).map([](repository::Manifest manifest) {
+      return std::move(manifest.layers);
+    });
+  }
+  std::vector<Layer> layers;
+  for (const uint64_t job_number : plan.job_numbers) {
+    Result<repository::Manifest> manifest = lineage.read_complete_manifest(job_number);
+    if (!manifest) {
+      return tl::unexpected(manifest.error());
+    }
+    layers.push_back(std::move(manifest->layers.back()));
+  }
+  return layers;
+}
+
+// Applies one backup to one member.
+class MemberUpdate {
+ public:
+  MemberUpdate(Attempt& attempt, int member_index, const BackupHeader& target,
+               const ImportPlan& plan)
+      : attempt_(attempt),
+        job_(attempt.get_job().standby()),
+        member_index_(member_index),
+        target_(target),
+        plan_(plan),
+        header_(make_stream_header(target.snapshot)) {
+    header_.snapshot = plan.snapshot;
+    // A demoted volume may have grown more than its source, and cannot shrink.
+    header_.size_bytes = std::max(header_.size_bytes, job_.volumes(member_index).size_bytes());
+    if (plan.base) {
+      header_.base_snapshot = plan.base->name();
+      header_.base_identity = plan.base->identity();
+    }
+  }
+
+  Result<> apply_backup(const backup::Environment& environment) {
+    const Result<Lineage> lineage = Lineage::load_lineage(attempt_.store, target_.id.lineage);
+    const Result<std::vector<Layer>> layers = lineage.and_then(
+        [&](const Lineage& loaded) { return read_layers(loaded, plan_, target_); });
+    if (!layers) {
+      return tl::unexpected(layers.error());
+    }
+    repository::LayerReader reader(
+        *lineage, plan_.job_numbers.empty() ? target_.id.number : plan_.job_numbers.front(),
+        *layers, {0, target_.snapshot.get_block_count()});
+    const backup::ImportTarget destination{.volume = job_.standby().members(member_index_).volume(),
+                                           .consistency_group = job_.standby().consistency_group(),
+                                           .discards_changes = true};
+    const auto source = [&](backup::RecordVisitor visitor) {
+      return visit_records(reader, visitor);
+    };
+    return prepare_volume(environment, destination.volume)
+        .and_then([&] { return backup::import_records(environment, header_, source, destination); })
+        .map([&](uint64_t) { attempt_.add_backup(data_bytes_); });
+  }
+
+ private:
+  Result<> prepare_volume(const backup::Environment& environment, const std::string& name) const {
+    const proto::StandbyJob::LocalVolume& local = job_.volumes(member_index_);
+    Result<> result;
+    if (local.has_unfinished_import() && (local.import_identity() != header_.identity ||
+                                          local.import_base_snapshot() != header_.base_snapshot)) {
+      result = backup::abort_import(environment, name);
+    }
+    if (!result || local.size_bytes() == 0 || local.size_bytes() == header_.size_bytes) {
+      return result;
+    }
+    proto::AdminRequest request;
+    request.mutable_resize_volume()->set_name(name);
+    request.mutable_resize_volume()->set_size_bytes(header_.size_bytes);
+    return backup::DirectClient(environment).send_request(request).map([](const auto&) {});
+  }
+
+  Result<> visit_records(repository::BlockSource& reader, backup::RecordVisitor visitor) {
+    // An unrelated base may have data wherever the target has none.
+    const bool clears_gaps = plan_.base && plan_.job_numbers.empty();
+    const uint64_t block_count = (header_.size_bytes + kBlockSize - 1) / kBlockSize;
+    uint64_t next_block = 0;
+    const auto visit_gap = [&](uint64_t end_block) {
+      return clears_gaps && next_block < end_block
+                 ? visitor(convert_run({{next_block, end_block}}, header_.size_bytes))
+                 : Result<>();
+    };
+    const auto visit_run = [&](const repository::BlockRun& run) {
+      data_bytes_ += run.data.size();
+      return attempt_
+          .report_progress(member_index_, job_.volumes_size(), run.blocks.end, block_count)
+          .and_then([&] { return visit_gap(run.blocks.begin); })
+          .and_then([&] {
+            next_block = run.blocks.end;
+            return visitor(convert_run(run, header_.size_bytes));
+          });
+    };
+    return repository::consume_runs(reader, visit_run).and_then([&] {
+      return visit_gap(block_count);
+    });
+  }
+
+  Attempt& attempt_;
+  const proto::StandbyJob& job_;
+  int member_index_;
+  const BackupHeader& target_;
+  const ImportPlan& plan_;
+  backup::StreamHeader header_;
+  uint64_t data_bytes_ = 0;
+};
+
+Result<> apply_cut(Attempt& attempt, const backup::Environment& environment,
+                   const std::vector<Candidates>& candidates,
+                   const std::vector<BackupHeader>& cut) {
+  const proto::StandbyJob& job = attempt.get_job().standby();
+  proto::Standby advanced;
+  advanced.set_source_snapshot(cut.front().snapshot.name);
+  Result<> result;
+  for (int index = 0; result && index < job.volumes_size(); ++index) {
+    const BackupHeader& target = cut[index];
+    const ImportPlan plan = plan_import(job.volumes(index), candidates[index], target);
+    if (!plan.is_imported) {
+      result = MemberUpdate(attempt, index, target, plan).apply_backup(environment);
+    }
+    proto::Standby::Member& member = *advanced.add_members();
+    member.set_snapshot(plan.snapshot);
+    member.set_identity(target.snapshot.identity);
+    member.set_backup_id(repository::format_job_id(target.id));
+  }
+  return result.map([&] { *attempt.result.mutable_advanced_standby() = std::move(advanced); });
+}
+
+}  // namespace
+
+Result<> run_standby_update(Attempt& attempt) {
+  const proto::StandbyJob& job = attempt.get_job().standby();
+  std::vector<Candidates> candidates;
+  for (const proto::Standby::Member& member : job.standby().members()) {
+    Result<Candidates> backups = list_candidates(attempt.store, job, member);
+    if (!backups) {
+      return tl::unexpected(backups.error());
+    }
+    candidates.push_back(std::move(*backups));
+  }
+  const std::vector<BackupHeader> cut = select_next_cut(job, candidates);
+  if (cut.empty()) {
+    return job.standby().cut_unix_seconds() != 0
+               ? Result<>()
+               : make_error(ErrorCode::kNotFound,
+                            "the repository has no backup of '{}' from another cluster",
+                            job.standby().name());
+  }
+  return check_cut_is_whole(attempt.store, job.standby(), cut).and_then([&] {
+    return attempt.access_cluster([&](const backup::Environment& environment) {
+      return apply_cut(attempt, environment, candidates, cut);
+    });
+  });
+}
+
+}  // namespace steadydisk::worker

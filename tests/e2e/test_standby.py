@@ -1,0 +1,227 @@
+"""Standby volumes, which follow another cluster's backups."""
+
+import os
+import random
+import re
+from pathlib import Path
+from typing import Any, Iterator
+
+import pytest
+
+from conftest import manage_cluster
+from support.catalog_backup import back_up_catalog, restore_catalog
+from support.cluster import (BINARY, MIB, REPOSITORY, Cluster, assert_failure, run_program,
+                             wait_until)
+
+BLOCK = 4096
+OFFSITE = ("--repository", "offsite")
+
+
+class Sites:
+    """The clusters `a` and `b`, which share the repository "offsite"."""
+
+    def __init__(self, directory: Path, a: Cluster, b: Cluster) -> None:
+        self.directory = directory
+        self.a, self.b = a, b
+        (directory / "offsite").mkdir()
+        for name, cluster in (("a", a), ("b", b)):
+            cluster.start_cluster(capacity="512MiB", tls=cluster is a)
+            cluster.run_command("repository", "add", "offsite", f"file://{directory}/offsite")
+            (directory / f"{name}.toml").write_text(cluster.config_path.read_text())
+
+    def run_manual_section(self, heading: str) -> None:
+        section = (REPOSITORY / "docs/standby.md").read_text().split(f"## {heading}\n")[1]
+        run_program("bash", "-euo", "pipefail", "-c", section.split("```")[1], cwd=self.directory,
+                    environment={"PATH": f"{Path(BINARY).parent}:{os.environ['PATH']}"})
+
+    def create_backup(self, snapshot: str, *volumes: str) -> None:
+        names = [f"{volume}@{snapshot}" for volume in volumes]
+        self.a.run_command("snapshot", "create", *names)
+        self.a.run_command("backup", "create", *names, *OFFSITE)
+
+    def create_standby(self, *selection: str) -> None:
+        self.b.run_command("standby", "create", *selection, *OFFSITE, "--max-lag", "2s")
+
+    def get_standby(self, volume: str) -> dict[str, Any]:
+        standby, = self.b.query_json("standby", "status", volume)
+        return dict(standby)
+
+    def wait_for_snapshot(self, volume: str, snapshot: str) -> None:
+        wait_until(lambda: self.get_standby(volume)["source_snapshot"] == snapshot,
+                   f"the recovery point is {snapshot}")
+
+
+def list_imported_sizes(cluster: Cluster, volume: str) -> list[int]:
+    log = (cluster.directory / "logs/worker-0.log").read_text()
+    return list(map(int, re.findall(rf"standby of {volume} .*succeeded .*data_bytes=(\d+)", log)))
+
+
+def list_snapshots(cluster: Cluster, volume: str) -> list[str]:
+    return [snapshot["name"] for snapshot in cluster.query_json("snapshot", "list", volume)]
+
+
+@pytest.fixture(scope="module")
+def sites(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Sites]:
+    directory = tmp_path_factory.mktemp("sites")
+    with manage_cluster(directory / "a") as a, manage_cluster(directory / "b") as b:
+        yield Sites(directory, a, b)
+        assert None not in [*a.get_pids().values(), *b.get_pids().values()]
+
+
+def test_manual_survives_the_loss_of_a_site_and_fails_back_incrementally(sites):
+    volumes = ["db-data", "db-log"]
+    image = bytearray(random.randbytes(4 * MIB))
+
+    def write_block(cluster: Cluster, index: int) -> bytes:
+        """Returns the new contents of each volume."""
+        data = random.randbytes(BLOCK)
+        for volume in volumes:
+            cluster.write_export(volume, data, index * BLOCK)
+        return bytes(image[:index * BLOCK] + data + image[(index + 1) * BLOCK:])
+
+    sites.a.run_command(
+        "volume", "create", *volumes, "--size", len(image), "--consistency-group", "db")
+    sites.a.run_command("volume", "attach", *volumes, "--gateway", "gateway-0")
+    for volume in volumes:
+        sites.a.write_export(volume, image)
+    sites.run_manual_section("Set it up")
+    sites.a.kill_processes("worker-0", "manager-0")
+    unsent_image = write_block(sites.a, 1)
+    sites.a.stop_cluster()
+
+    sites.run_manual_section("The first site is lost")
+    for volume in volumes:
+        sites.b.assert_contents(volume, image)
+    image[:] = write_block(sites.b, 2)
+    sites.a.resume_cluster()
+    sites.run_manual_section("The first site returns")
+    demotion, = (snapshot for snapshot in sites.a.query_json("snapshot", "list", "db-log")
+                 if snapshot["is_protected"])
+    image[:] = write_block(sites.b, 3)
+    sites.run_manual_section("Switch back")
+    for volume in volumes:
+        sites.a.assert_contents(volume, image)
+        sites.a.assert_contents(f"{volume}@{demotion['name']}", unsent_image)
+    assert sum(list_imported_sizes(sites.a, "db-data")) == 2 * len(volumes) * BLOCK
+
+    image[:] = write_block(sites.a, 4)
+    for cluster in (sites.a, sites.b):
+        cluster.run_command("snapshot", "schedule", "delete", "rpo")
+    sites.create_backup("again", *volumes)
+    sites.wait_for_snapshot("db-log", "again")
+    sites.b.run_command("volume", "attach", "db-log@again", "--gateway", "gateway-0")
+    sites.b.assert_contents("db-log@again", image)
+
+
+def test_standby_refuses_changes_and_follows_resizes_and_gaps(sites):
+    a, b = sites.a, sites.b
+    image = bytearray(random.randbytes(2 * MIB + 512))
+    a.create_attached_volume("disk", len(image))
+    a.write_export("disk", image)
+    assert_failure(b.run_command("standby", "create", "disk", *OFFSITE, check=False), "no backup")
+    assert_failure(b.run_command("standby", "promote", "disk", check=False), "no recovery point")
+    b.run_command("standby", "remove", "disk")
+    sites.create_backup("first", "disk")
+    sites.create_standby("disk")
+    for command in ["volume attach disk --gateway gateway-0", "volume delete disk",
+                    "volume resize disk --size 1G", "snapshot create disk@own",
+                    "snapshot revert disk@first", "snapshot delete disk@first --force",
+                    "standby demote disk --repository offsite", "repository remove offsite",
+                    "backup restore disk@first disk --repository offsite"]:
+        assert_failure(b.run_command(*command.split(), check=False), "standby")
+    assert_failure(a.run_command("standby", "demote", "disk", *OFFSITE, check=False), "detach it")
+    assert_failure(a.run_command("standby", "create", "disk", *OFFSITE, check=False), "exists")
+    b.run_command("snapshot", "create", "--all", "skipped")
+    assert list_snapshots(b, "disk") == ["first"]
+
+    def trim_block(index: int) -> None:
+        with a.open_export("disk") as handle:
+            handle.trim(BLOCK, index * BLOCK)
+        image[index * BLOCK:(index + 1) * BLOCK] = bytes(BLOCK)
+
+    def assert_catches_up(snapshot: str) -> None:
+        b.start_process("worker-0")
+        sites.wait_for_snapshot("disk", snapshot)
+        b.run_command("volume", "attach", f"disk@{snapshot}", "--gateway", "gateway-0")
+        b.assert_contents(f"disk@{snapshot}", image)
+        b.run_command("volume", "detach", f"disk@{snapshot}", "--force")
+
+    b.kill_processes("worker-0")
+    trim_block(0)
+    sites.create_backup("trimmed", "disk")
+    a.run_command("volume", "resize", "disk", "--size", 8 * MIB)
+    a.write_export("disk", b"x" * BLOCK, 8 * MIB - BLOCK)
+    image[:] = image.ljust(8 * MIB - BLOCK, b"\0") + b"x" * BLOCK
+    sites.create_backup("grown", "disk")
+    wait_until(lambda: sites.get_standby("disk")["is_overdue"], "the standby is overdue")
+    assert_catches_up("grown")
+    assert list_imported_sizes(b, "disk")[1:] == [BLOCK]
+
+    b.kill_processes("worker-0")
+    trim_block(1)
+    sites.create_backup("pruned", "disk")
+    sites.create_backup("last", "disk")
+    a.run_command("backup", "prune", "disk", "--keep", 1, *OFFSITE)
+    assert_catches_up("last")
+    wait_until(lambda: list_snapshots(b, "disk") == ["last"], "the older snapshots are deleted")
+
+
+def test_group_keeps_its_cut_until_every_member_has_the_next(sites):
+    a, b = sites.a, sites.b
+    volumes, group = ["pair-0", "pair-1"], ("--consistency-group", "pair")
+    a.run_command("volume", "create", *volumes, "--size", MIB, *group)
+    a.run_command("volume", "attach", *volumes, "--gateway", "gateway-0")
+
+    def back_up_contents(snapshot: str) -> None:
+        for volume in volumes:
+            a.write_export(volume, snapshot.encode() * MIB)
+        sites.create_backup(snapshot, *volumes)
+
+    def wait_for_error(fragment: str) -> None:
+        wait_until(lambda: fragment in (sites.get_standby("pair-0")["last_error"] or ""), fragment)
+
+    back_up_contents("a")
+    sites.create_standby(*group)
+    b.kill_processes("worker-0")
+    back_up_contents("b")
+    lineage = a.query_json("backup", "list", "pair-1@b", *OFFSITE)[0]["id"].split("/")[0]
+    pack = max((sites.directory / "offsite/lineages" / lineage).glob("*.pack"))
+    pack.write_bytes(b"damage" + pack.read_bytes()[6:])
+    b.start_process("worker-0")
+    wait_for_error("corrupt")
+    assert list_snapshots(b, "pair-0") == ["a", "b"]
+    a.run_command("volume", "create", "pair-2", "--size", MIB, *group)
+    sites.create_backup("c", *volumes, "pair-2")
+    wait_for_error("has 3 volumes")
+
+    assert_failure(b.run_command("standby", "promote", "pair-0", check=False), *group)
+    assert b.query_json("standby", "promote", *group)[0]["snapshot"] == "a"
+    b.run_command("volume", "attach", *volumes, "--gateway", "gateway-0")
+    for volume in volumes:
+        b.assert_contents(volume, b"a" * MIB)
+
+
+def test_catalog_restore_does_not_overwrite_a_promoted_volume(sites):
+    a, b = sites.a, sites.b
+    volumes = ["promoted", "following"]
+    for volume in volumes:
+        a.create_attached_volume(volume, MIB)
+    sites.create_backup("first", *volumes)
+    sites.create_standby(*volumes)
+    catalog_path = back_up_catalog(b)
+    b.run_command("standby", "promote", "promoted")
+    b.run_command("volume", "attach", "promoted", "--gateway", "gateway-0")
+    b.write_export("promoted", b"b" * MIB)
+    b.run_command("volume", "detach", "promoted")
+    sites.create_backup("second", "promoted")
+    restore_catalog(b, catalog_path)
+    wait_until(lambda: "paused" in b.run_command("standby", "status", check=False).stdout,
+               "the catalog has been merged")
+
+    assert_failure(b.run_command("standby", "promote", "promoted", check=False), "paused")
+    b.run_command("standby", "resume", "following")
+    sites.create_backup("third", *volumes)
+    sites.wait_for_snapshot("following", "third")
+    b.run_command("standby", "remove", "promoted")
+    b.run_command("volume", "attach", "promoted", "--gateway", "gateway-0", "--forget-clients")
+    b.assert_contents("promoted", b"b" * MIB)
