@@ -32,7 +32,7 @@ asks the 8 groups of a stripe at once and keeps the shortest answer's prefix, so
 answers are repeated. One request for each extent, as for `base:allocation`, would be 262,144
 requests for 1 TiB instead of 128.
 
-[docs/backup.md](../docs/backup.md#timings) has the timings. A diff of 10 changes takes the same
+[The last section](#timings-of-export-and-import) has the timings. A diff of 10 changes takes the same
 time at 64 MiB and at 1 TiB, to within 10 ms. The 4 GiB export took 4.7 s in one run and 8.4 s in
 another, and the cause of the difference was not found.
 
@@ -111,3 +111,25 @@ Two mistakes:
   rebuilding group. It fails if the gap check is removed.
 - The stream parser ran 489,592 fuzzer inputs with ASan and UBSan, without a finding. Mutation cannot
   pass a chained hash, so the fuzzer also wraps arbitrary fields in valid frames.
+
+## Timings of export and import
+
+These are wall times of whole commands, whose start takes about 30 ms. The cluster had 6 idle nodes on
+tmpfs, on 18 cores of a shared AMD EPYC VM. A change is one random 8 KiB write. `diff` and `usage`
+are medians of three runs, and the others single runs.
+
+| | 64 MiB, full | 4 GiB, full | 1 TiB, empty |
+| --- | --- | --- | --- |
+| Changes in the rows marked * | 100 | 50,000 | 100 |
+| `diff --summary`, 10 changes | 34 ms | 41 ms | 44 ms |
+| `diff --summary` * | 28 ms | 61 ms | 43 ms |
+| `usage`, 3 snapshots * | 30 ms | 79 ms | 51 ms |
+| `nbdinfo --map` of a bitmap * | 40 ms | 67 ms | 82 ms |
+| Full `export` | 133 ms | 8.4 s | 44 ms |
+| Incremental `export` * | 38 ms | 1.9 s | 45 ms |
+| Full `import` | 136 ms | 4.2 s | 70 ms |
+| Incremental `import` * | 47 ms | 0.7 s | 63 ms |
+
+In `steadydisk bench export --scale 0.25` on the same cores, four exports read about 1.1 GB/s. Over
+four runs, the disks' write p99 was 1.2 to 2.3 times its idle value, and their read p99 1.2 to 3.4
+times. An export keeps up to one core busy, so run it on a host of its own, or under `chrt --idle 0`.

@@ -4,7 +4,7 @@
 
 The export stream is one hash chain without an index. It permits no ranged restore, and no deletion of an old
 increment, so off-site backup meant one scripted chain for each volume. `src/repository` stores backups in a
-directory or an S3 bucket. It is a blocking library, and no program links it yet.
+directory or an S3 bucket. It is a blocking library, which [workers](backup-jobs.md) run.
 
 ## Object stores
 
@@ -15,7 +15,7 @@ directory or an S3 bucket. It is a blocking library, and no program links it yet
 | Keys are never reused | Conditional writes | radosgw 16 ignores `If-None-Match`. |
 | Readers use the oldest listed version of a key | Version ids in the manifest | Both survive an overwrite and a delete marker. But ids change when a bucket is copied, and the manifest's own id needs a listing anyway. The listing also finds missing and truncated packs. |
 | A listing is always ListObjectVersions | ListObjectsV2 for unversioned buckets | One path. A server without that call is unsupported. |
-| A missing root or bucket is not `kNotFound` | | An unmounted directory must not look like an empty repository. An empty mount point still does. |
+| A missing root or bucket is not `kNotFound` | | An unmounted directory must not look like an empty repository. An empty mount point lacks the marker. |
 
 The store must list every object whose write has completed. The tests run MinIO 2025.01.20. The contract tests for a bucket with
 object lock also passed once with SeaweedFS. radosgw and AWS have not been tried.
@@ -23,6 +23,7 @@ object lock also passed once with SeaweedFS. radosgw and AWS have not been tried
 ## Formats
 
 ```
+steadydisk-repository               a marker, without which no job runs
 lineages/LINEAGE/JOB-N.pack         data blocks, then an index: extents and a hash for each block
 lineages/LINEAGE/JOB-0.manifest     the snapshot, its layout and wrapped key, and layers of packs
 lineages/LINEAGE/JOB-N.tombstone    intervals of pruned job numbers
