@@ -10,12 +10,12 @@ from typing import Collection
 
 from faults.checker import report_violations
 from faults.history import ANY_GATEWAY_PID, OK, Request, load_history
-from faults.operations import OperationInjector
+from faults.overlaps import OverlapInjector
 from faults.recorder import Recorder
 from faults.workload import WORKLOADS
 from support.cluster import BINARY, Cluster
 
-KINDS = ("faults", "operations")
+KINDS = ("faults", "operations", "overlaps")
 
 
 def make_recorder(cluster: Cluster, history_path: Path, seed: int = 0,
@@ -38,10 +38,12 @@ def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int,
         for name in recorder.sockets:
             process = cluster.get_processes()[name]
             recorder.vhost_user_directories[name] = process["vhost_user_directory"]
-    injector = OperationInjector(cluster, recorder, seed)
+    injector = OverlapInjector(cluster, recorder, seed)
     faults = injector.list_faults() if "faults" in kinds else []
     if "operations" in kinds:
         faults += injector.list_operations()
+    if "overlaps" in kinds:
+        faults += injector.list_overlaps()
     if profile != "none":
         faults.append(injector.hang_device)
     with recorder.record_load():

@@ -33,6 +33,7 @@ class OperationInjector(FaultInjector):
     def inject_concurrent_fault(self, max_delay_seconds: float = 0.2) -> Iterator[None]:
         """Kills or pauses some processes, at most `max_delay_seconds` after the body starts."""
         injector = FaultInjector(self.cluster, self.recorder, self.random.getrandbits(32))
+        injector.names = self.names
 
         def inject_fault() -> None:
             time.sleep(injector.random.uniform(0, max_delay_seconds))
