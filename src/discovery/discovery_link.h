@@ -8,11 +8,6 @@
 
 namespace steadydisk {
 
-// A node of version 1 closes a connection that carries a DiscoveryMessage.
-inline bool is_discovery_supported(const Runtime& runtime) {
-  return runtime.versions.get_cluster_version() >= 2;
-}
-
 // Exchanges DiscoveryMessages with the node at one address. It connects when it sends.
 class DiscoveryLink {
  public:

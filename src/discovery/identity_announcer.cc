@@ -15,9 +15,7 @@ IdentityAnnouncer::IdentityAnnouncer(Runtime runtime, DaemonIdentity identity,
                                      AddressSource list_node_addresses)
     : runtime_(runtime),
       identity_(std::move(identity)),
-      list_node_addresses_(std::move(list_node_addresses)),
-      version_subscription_(
-          runtime.versions.subscribe_to_rise([this] { schedule_announcement(); })) {
+      list_node_addresses_(std::move(list_node_addresses)) {
   schedule_announcement();
 }
 
@@ -31,9 +29,6 @@ void IdentityAnnouncer::schedule_announcement() {
 }
 
 void IdentityAnnouncer::announce_identity() {
-  if (!is_discovery_supported(runtime_)) {
-    return;
-  }
   announcement_time_ = runtime_.loop.get_time();
   timer_.start(kMaxInterval, [this] { announce_identity(); });
   proto::DiscoveryMessage message;

@@ -44,7 +44,6 @@ class IdentityAnnouncer {
   DuplicateSighting duplicate_;
   Instant announcement_time_ = Instant::min();
   Timer timer_{runtime_.loop};
-  std::shared_ptr<void> version_subscription_;
 };
 
 }  // namespace steadydisk

@@ -22,7 +22,8 @@ constexpr Duration kAbsenceTimeout = 3 * kQueryInterval;
 IdentityCheck::IdentityCheck(Runtime runtime, DaemonIdentity identity,
                              std::vector<std::string> node_addresses, Callback<bool> on_done)
     : loop_(runtime.loop), identity_(std::move(identity)), on_done_(std::move(on_done)) {
-  if (is_discovery_supported(runtime)) {
+  // No node listens at a lower version.
+  if (runtime.versions.get_cluster_version() >= kPreviousVersion) {
     for (const std::string& address : identity_.select_relays(std::move(node_addresses))) {
       add_relay(runtime, address);
     }

@@ -191,13 +191,8 @@ void ManagerSession::send_registration() {
   registration_.set_start_count(parts_.identity.start_count);
   registration_.set_cluster_version(parts_.identity.cluster_version);
   registration_.set_highest_node_id(parts_.identity.get_highest_peer_id());
-  // Peers of version 1 also verify a new process, whose address they have never learned.
-  const bool was_accepted =
-      is_discovery_supported(parts_.context.runtime) ||
-      std::ranges::count(parts_.identity.peers, registration_.address(), &PeerAddress::address) > 0;
-  registration_.set_may_have_voted(
-      has_compared_record_ ||
-      (was_accepted && std::ranges::any_of(parts_.replicas.get_replicas(), can_vote)));
+  registration_.set_may_have_voted(has_compared_record_ ||
+                                   std::ranges::any_of(parts_.replicas.get_replicas(), can_vote));
   proto::ToManager message;
   *message.mutable_register_node() = registration_;
   link_.send(message);

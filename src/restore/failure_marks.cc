@@ -50,8 +50,7 @@ void restore_group_marks(const CatalogContents& catalog, const proto::GroupRecor
       live_voters.pop_back();
       voter.set_failed_node_id(node_id);
       voter.set_failed_start_count(catalog.nodes[node_id - 1].start_count());
-      // As in MembershipPlanner::mark_successor().
-      voter.set_failed_member_id(catalog.cluster->format_version() < 2 ? 0 : member_id);
+      voter.set_failed_member_id(member_id);
     }
   }
 }

@@ -81,7 +81,7 @@ void GatewayNodeDirectory::search_for_awaited_groups(bool has_manager) {
   const Runtime& runtime = context_.pool.get_runtime();
   const Instant threshold = runtime.loop.get_time() - kGroupSearchDelay;
   IntervalSet group_ids = has_manager ? IntervalSet() : exports_.list_awaited_group_ids(threshold);
-  if (group_ids.empty() || !is_discovery_supported(runtime)) {
+  if (group_ids.empty()) {
     group_search_.reset();
     return;
   }

@@ -137,10 +137,6 @@ proto::MemberRecord MembershipPlanner::mark_successor(const proto::MemberRecord&
   successor.set_failed_start_count(has_failed ? node.record.start_count()
                                               : voter.failed_start_count());
   successor.set_failed_member_id(has_failed ? voter.id() : voter.failed_member_id());
-  // A manager of version 1 would delete that member without clearing the field.
-  if (state_.get_cluster_record().format_version() < 2) {
-    successor.clear_failed_member_id();
-  }
   return successor;
 }
 
