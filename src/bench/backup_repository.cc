@@ -1,5 +1,7 @@
 #include "bench/backup_repository.h"
 
+#include <absl/time/clock.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -8,24 +10,39 @@
 
 namespace steadydisk::bench {
 
-BackupRepository::BackupRepository(ClusterRun& run) : run_(run) {
-  const std::filesystem::path directory = std::filesystem::absolute(run.get_directory() / kName);
-  if (run.is_aborted() || !run.check_result(create_private_directory(directory))) {
-    return;
+proto::AdminReply send_checked_request(ClusterRun& run, const ClientConfig& config,
+                                       const proto::AdminRequest& request) {
+  if (run.is_aborted()) {
+    return {};
   }
+  const Result<proto::AdminReply> reply = send_admin_request(config, request);
+  return run.check_result(reply) ? *reply : proto::AdminReply();
+}
+
+proto::AdminRequest make_repository_addition(const ClusterRun& run) {
   proto::AdminRequest request;
   proto::Repository& repository = *request.mutable_change_repositories()->mutable_add();
-  repository.set_name(kName);
-  repository.set_url("file://" + directory.string());
-  send_request(request);
+  repository.set_name(BackupRepository::kName);
+  repository.set_url("file://" +
+                     std::filesystem::absolute(run.get_directory() / repository.name()).string());
+  return request;
+}
+
+double get_age_seconds(int64_t unix_seconds) {
+  return unix_seconds == 0
+             ? kNotMeasured
+             : absl::ToDoubleSeconds(absl::Now() - absl::FromUnixSeconds(unix_seconds));
+}
+
+BackupRepository::BackupRepository(ClusterRun& run) : run_(run) {
+  if (!run.is_aborted() &&
+      run.check_result(create_private_directory(run.get_directory() / kName))) {
+    send_request(make_repository_addition(run));
+  }
 }
 
 proto::AdminReply BackupRepository::send_request(const proto::AdminRequest& request) {
-  if (run_.is_aborted()) {
-    return {};
-  }
-  const Result<proto::AdminReply> reply = send_admin_request(run_.get_client_config(), request);
-  return run_.check_result(reply) ? *reply : proto::AdminReply();
+  return send_checked_request(run_, run_.get_client_config(), request);
 }
 
 BatchSummary BackupRepository::run_jobs(proto::StartJobs start) {

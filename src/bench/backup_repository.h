@@ -14,6 +14,13 @@ struct BatchSummary {
   uint64_t backup_count = 0;
 };
 
+// A failure aborts the run, and then the reply is empty.
+proto::AdminReply send_checked_request(ClusterRun& run, const ClientConfig& config,
+                                       const proto::AdminRequest& request);
+proto::AdminRequest make_repository_addition(const ClusterRun& run);
+// Not measured if `unix_seconds` is zero.
+double get_age_seconds(int64_t unix_seconds);
+
 // A repository in the directory of a run's cluster. Each method blocks, and a failure aborts the
 // run.
 class BackupRepository {

@@ -2,43 +2,46 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 
 #include "backup/process_environment.h"
 #include "backup/stream_file.h"
 #include "backup/stream_import.h"
 #include "bench/backup_repository.h"
 #include "bench/scenarios.h"
+#include "bench/standby_site.h"
 #include "bench/storm.h"
 
 namespace steadydisk::bench {
 namespace {
 
-constexpr const char* kScheduleName = "periodic";
 constexpr Duration kBackupInterval = 60s;
 constexpr int kIntervalCount = 5;
 constexpr Duration kFirstBackupTimeout = 10min;
 constexpr Duration kStatusInterval = 500ms;
 
-// Returns the time of its first run.
-Instant set_backup_schedule(ClusterRun& run, std::chrono::seconds interval) {
+// Without `volumes`, it covers all. Returns the time of its first run.
+Instant set_backup_schedule(ClusterRun& run, const std::string& name, std::chrono::seconds interval,
+                            uint32_t backup_count, const std::vector<std::string>& volumes = {}) {
   const absl::Time first_time = absl::FromUnixSeconds(absl::ToUnixSeconds(absl::Now()) + 2);
   proto::AdminRequest request;
   proto::Schedule& schedule = *request.mutable_change_schedules()->mutable_set_schedule();
-  schedule.set_name(kScheduleName);
+  schedule.set_name(name);
+  schedule.mutable_volumes()->Assign(volumes.begin(), volumes.end());
   schedule.set_interval_seconds(interval.count());
   schedule.set_offset_seconds(absl::ToUnixSeconds(first_time) % interval.count());
   schedule.set_keep_count(1);
   schedule.set_repository(BackupRepository::kName);
-  schedule.set_backup_keep_count(1);
+  schedule.set_backup_keep_count(backup_count);
   run.await_request(run.begin_request(request));
   return get_time() + absl::ToChronoNanoseconds(first_time - absl::Now());
 }
 
-// Samples the newest backups of all disks.
+// Samples the newest backups of all disks, and the recovery points of the standbys.
 class BackupMonitor {
  public:
-  BackupMonitor(ClusterRun& run, BackupRepository& repository)
-      : run_(run), repository_(repository) {}
+  BackupMonitor(ClusterRun& run, BackupRepository& repository, StandbySite& site)
+      : run_(run), repository_(repository), site_(site) {}
 
   // Returns true if each disk has a backup.
   bool take_sample() {
@@ -51,9 +54,8 @@ class BackupMonitor {
       return false;
     }
     max_age_seconds_ =
-        std::fmax(max_age_seconds_,
-                  absl::ToDoubleSeconds(absl::Now() -
-                                        absl::FromUnixSeconds(oldest->snapshot_unix_seconds())));
+        std::fmax(max_age_seconds_, get_age_seconds(oldest->snapshot_unix_seconds()));
+    max_lag_seconds_ = std::fmax(max_lag_seconds_, site_.measure_lag_seconds());
     return true;
   }
 
@@ -64,11 +66,14 @@ class BackupMonitor {
   }
 
   double get_max_age_seconds() const { return max_age_seconds_; }
+  double get_max_lag_seconds() const { return max_lag_seconds_; }
 
  private:
   ClusterRun& run_;
   BackupRepository& repository_;
+  StandbySite& site_;
   double max_age_seconds_ = kNotMeasured;
+  double max_lag_seconds_ = kNotMeasured;
 };
 
 // Has finish_run() verify restores of the sampled snapshots, instead of the snapshots.
@@ -95,14 +100,20 @@ double time_transfer(ClusterRun& run,
 void run_backup(Report& report, const BenchOptions& options) {
   ClusterRun run(report, options, scale_shape(make_storm_shape(), options));
   BackupRepository repository(run);
-  BackupMonitor monitor(run, repository);
+  std::optional<StandbySite> site(std::in_place, report, options, run);
+  BackupMonitor monitor(run, repository, *site);
+  std::vector<std::string> followed_volumes;
+  for (uint32_t index = 0; index < run.get_shape().disk_count; index += 10) {
+    followed_volumes.push_back(fmt::format("disk-{}", index));
+  }
   run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
   run_idle_phase(run, options);
   run.await_request(run.begin_deleting_snapshots("older"));
 
   const auto interval = std::max(
       3s, std::chrono::ceil<std::chrono::seconds>(scale_duration(kBackupInterval, options)));
-  run.sleep_until(set_backup_schedule(run, interval));
+  set_backup_schedule(run, "frequent", interval / 3, /*backup_count=*/6, followed_volumes);
+  run.sleep_until(set_backup_schedule(run, "periodic", interval, /*backup_count=*/1));
   run.begin_step("backups", kIntervalCount * interval);
   const Instant start_time = run.mark_event("backups begin");
   if (!run.wait_until([&] { return monitor.take_sample(); }, start_time + kFirstBackupTimeout)) {
@@ -110,6 +121,7 @@ void run_backup(Report& report, const BenchOptions& options) {
   }
   const Interval first_backup{start_time, run.mark_event("every disk has a backup")};
   run.add_phase("first_backup", first_backup, run.get_disks());
+  site->create_standbys(followed_volumes, /*max_lag=*/interval);
 
   // The failure coincides with the snapshots of the fourth run.
   monitor.sample_until(start_time + 3 * interval);
@@ -121,9 +133,12 @@ void run_backup(Report& report, const BenchOptions& options) {
                          run.sum_cpu_seconds("worker") / to_seconds(get_time() - start_time));
   run.wait_for_redundancy(1);
 
-  proto::AdminRequest deletion;
-  deletion.mutable_change_schedules()->set_delete_name(kScheduleName);
-  run.await_request(run.begin_request(deletion));
+  site.reset();
+  for (const char* name : {"frequent", "periodic"}) {
+    proto::AdminRequest deletion;
+    deletion.mutable_change_schedules()->set_delete_name(name);
+    run.await_request(run.begin_request(deletion));
+  }
   run.snapshot_all_volumes("last");
   run.stop_traffic();
   restore_sample(run, repository, "last");
@@ -131,6 +146,7 @@ void run_backup(Report& report, const BenchOptions& options) {
 
   report_rebuild(report, run, fault_time);
   report.add_measurement("max_backup_age_seconds", monitor.get_max_age_seconds());
+  report.add_target("max_standby_lag_seconds", monitor.get_max_lag_seconds(), Bound::kAtMost, 60);
   report.add_target("first_backup_seconds", first_backup.get_seconds(), Bound::kAtMost, 120);
   add_write_p99_target(report, "first_backup", "idle", 1.25);
   add_write_p99_target(report, "with_backups", "idle", 1.25);
