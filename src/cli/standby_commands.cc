@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <thread>
@@ -42,6 +43,7 @@ Result<Standbys> send_change(const CommandContext& context, const StandbyArgumen
   change.set_repository(arguments.repository);
   change.set_source_cluster(arguments.source_cluster);
   change.set_max_lag_seconds(arguments.max_lag / 1s);
+  change.set_expected_source_snapshot(arguments.snapshot);
   return context.send_request(std::move(request)).map([](proto::AdminReply reply) {
     return std::move(*reply.mutable_standbys());
   });
@@ -115,7 +117,7 @@ Result<Standbys> wait_for_standbys(const CommandContext& context, const StandbyA
 
 bool has_cut(const proto::Standby& standby) { return standby.cut_unix_seconds() != 0; }
 
-// The volumes of the group's newest backup.
+// The volumes of the newest backup that covers the whole group.
 Result<std::vector<std::string>> find_group_members(const CommandContext& context,
                                                     const StandbyArguments& arguments) {
   BackupSelections everything;
@@ -126,20 +128,23 @@ Result<std::vector<std::string>> find_group_members(const CommandContext& contex
   }
   int64_t newest_time = 0;
   std::set<std::string> volumes;
+  std::map<std::string, std::set<std::string>> volumes_by_cut;
   for (const proto::BackupInfo& info : page->backups()) {
     if (info.consistency_group() == arguments.consistency_group &&
         info.created_unix_seconds() >= newest_time &&
         (arguments.source_cluster.empty() ||
          arguments.source_cluster == get_lineage_cluster(info.id()))) {
-      if (std::exchange(newest_time, info.created_unix_seconds()) < info.created_unix_seconds()) {
-        volumes.clear();
+      std::set<std::string>& cut = volumes_by_cut[info.cut_identity()];
+      cut.insert(info.volume());
+      if (cut.size() >= info.group_volume_count()) {
+        newest_time = info.created_unix_seconds();
+        volumes = cut;
       }
-      volumes.insert(info.volume());
     }
   }
   if (volumes.empty()) {
     return make_error(ErrorCode::kNotFound,
-                      "repository '{}' has no backup of consistency group '{}'",
+                      "repository '{}' has no whole backup of consistency group '{}'",
                       arguments.repository, arguments.consistency_group);
   }
   return std::vector<std::string>(volumes.begin(), volumes.end());
@@ -172,6 +177,9 @@ Result<> run_promote(const CommandContext& context, const StandbyArguments& argu
   const auto has_snapshot = [&](const proto::Standby& standby) {
     return arguments.snapshot.empty() || standby.source_snapshot() == arguments.snapshot;
   };
+  if (!arguments.snapshot.empty()) {
+    fmt::print(stderr, "waiting until the recovery point is '{}'\n", arguments.snapshot);
+  }
   return wait_for_standbys(context, arguments, has_snapshot)
       .and_then([&](const Standbys&) { return send_change(context, arguments, Change::PROMOTE); })
       .and_then([&](const Standbys& promoted) {
@@ -231,8 +239,7 @@ void add_standby_commands(CLI::App& app, CommandContext& context) {
   }
   promote.add_option("--at", arguments->snapshot, "First wait until this is the recovery point")
       ->type_name("SNAPSHOT")
-      ->check(validator)
-      ->excludes("--no-wait");
+      ->check(validator);
 }
 
 }  // namespace steadydisk

@@ -46,6 +46,8 @@ Result<> write_snapshot(Attempt& attempt, int volume_index, const std::string& c
   request.lock_margin_seconds = std::min<uint64_t>(request.lock_margin_seconds, lock_seconds);
   request.header.snapshot.consistency_group = job.backup().consistency_group();
   request.header.snapshot.schedule = job.schedule();
+  request.header.snapshot.epoch = volume.snapshot_epoch();
+  request.header.snapshot.group_volume_count = job.backup().group_volume_count();
 
   uint64_t data_bytes = 0;
   bool has_source_failed = false;

@@ -16,7 +16,7 @@ using repository::BackupListing;
 using repository::UnusableBackup;
 
 std::pair<uint64_t, uint64_t> get_age_key(const BackupHeader& header) {
-  return {header.snapshot.created_unix_seconds, header.id.number};
+  return {header.snapshot.epoch, header.id.number};
 }
 
 // Only usable backups count as kept. An unusable one expires when it is older than all of those.

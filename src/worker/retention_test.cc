@@ -13,10 +13,9 @@ using testing::IsEmpty;
 
 constexpr uint64_t kNowUnixSeconds = 1000;
 
-BackupHeader make_header(uint64_t job_number, uint64_t snapshot_unix_seconds) {
-  const std::string name = std::to_string(snapshot_unix_seconds);
-  return {{"l", job_number},
-          {.name = name, .identity = name, .created_unix_seconds = snapshot_unix_seconds}};
+BackupHeader make_header(uint64_t job_number, uint64_t epoch) {
+  const std::string name = std::to_string(epoch);
+  return {{"l", job_number}, {.name = name, .identity = name, .epoch = epoch}};
 }
 
 class RetentionTest : public testing::Test {

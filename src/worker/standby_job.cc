@@ -131,6 +131,7 @@ Result<> apply_cut(Attempt& attempt, const backup::Environment& environment,
   const proto::StandbyJob& job = attempt.get_job().standby();
   proto::Standby advanced;
   advanced.set_source_snapshot(cut.front().snapshot.name);
+  advanced.set_source_epoch(cut.front().snapshot.epoch);
   Result<> result;
   for (int index = 0; result && index < job.volumes_size(); ++index) {
     const BackupHeader& target = cut[index];
@@ -166,10 +167,15 @@ Result<> run_standby_update(Attempt& attempt) {
                             "the repository has no backup of '{}' from another cluster",
                             job.standby().name());
   }
-  return check_cut_is_whole(attempt.store, job.standby(), cut).and_then([&] {
-    return attempt.access_cluster([&](const backup::Environment& environment) {
-      return apply_cut(attempt, environment, candidates, cut);
-    });
+  if (const repository::SnapshotDescription& snapshot = cut.front().snapshot;
+      !job.standby().consistency_group().empty() && snapshot.group_volume_count > cut.size()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the source's consistency group has {} volumes at snapshot '{}', but the standby has {}",
+        snapshot.group_volume_count, snapshot.name, cut.size());
+  }
+  return attempt.access_cluster([&](const backup::Environment& environment) {
+    return apply_cut(attempt, environment, candidates, cut);
   });
 }
 

@@ -36,8 +36,13 @@ std::vector<BackupHeader> complete_cut(const proto::StandbyJob& job,
     cut.push_back(*match);
   }
   const LocalSnapshot* local = find_snapshot(job.volumes(0), first.snapshot.identity);
-  if ((local != nullptr && !local->is_after_cut()) ||
-      std::cmp_less(first.snapshot.created_unix_seconds, job.standby().cut_unix_seconds())) {
+  // Only clocks relate the snapshot of a demotion to those of the other cluster.
+  const proto::Standby& standby = job.standby();
+  const bool is_outdated =
+      standby.source_epoch() != 0
+          ? first.snapshot.epoch <= standby.source_epoch()
+          : std::cmp_less(first.snapshot.created_unix_seconds, standby.cut_unix_seconds());
+  if (is_outdated || (local != nullptr && !local->is_after_cut())) {
     return {};
   }
   return cut;
@@ -58,7 +63,7 @@ std::vector<BackupHeader> select_next_cut(const proto::StandbyJob& job,
   std::pair<bool, uint64_t> best_rank;
   for (const BackupHeader& first : candidates.front()) {
     std::vector<BackupHeader> cut = complete_cut(job, candidates, first);
-    const std::pair rank(is_being_imported(job, cut), first.snapshot.created_unix_seconds);
+    const std::pair rank(is_being_imported(job, cut), first.snapshot.epoch);
     if (!cut.empty() && rank >= best_rank) {
       best_cut = std::move(cut);
       best_rank = rank;

@@ -6,7 +6,6 @@
 
 #include "control/job_description.h"
 #include "repository/backup_reader.h"
-#include "repository/group_commit.h"
 
 namespace steadydisk::worker {
 namespace {
@@ -80,23 +79,6 @@ Result<Candidates> list_candidates(repository::ObjectStore& store, const proto::
   return Lineage::load_lineage(store, applied.first).and_then([&](const Lineage& lineage) {
     return read_headers(lineage, applied.second);
   });
-}
-
-Result<> check_cut_is_whole(repository::ObjectStore& store, const proto::Standby& standby,
-                            const std::vector<repository::BackupHeader>& cut) {
-  if (standby.consistency_group().empty() || cut.front().group_commit_id.empty()) {
-    return {};
-  }
-  return repository::read_group_commit(store, cut.front().group_commit_id)
-      .and_then([&](const repository::GroupCommit& commit) -> Result<> {
-        if (commit.members.size() <= cut.size()) {
-          return {};
-        }
-        return make_error(ErrorCode::kFailedPrecondition,
-                          "the source's consistency group has {} volumes in snapshot '{}', but the "
-                          "standby has {}",
-                          commit.members.size(), cut.front().snapshot.name, cut.size());
-      });
 }
 
 }  // namespace steadydisk::worker

@@ -166,6 +166,19 @@ def test_standby_refuses_changes_and_follows_resizes_and_gaps(sites):
     wait_until(lambda: list_snapshots(b, "disk") == ["last"], "the older snapshots are deleted")
 
 
+def test_late_backup_of_an_older_snapshot_moves_no_standby_back(sites):
+    sites.a.run_command("volume", "create", "late", "witness", "--size", MIB)
+    sites.a.run_command("snapshot", "create", "late@old")
+    sites.create_backup("new", "late", "witness")
+    sites.create_standby("late", "witness")
+    sites.a.run_command("backup", "create", "late@old", *OFFSITE)
+    for snapshot in ("first", "second"):
+        sites.create_backup(snapshot, "witness")
+        sites.wait_for_snapshot("witness", snapshot)
+    assert_failure(sites.b.run_command(
+        "standby", "promote", "late", "--at", "old", "--no-wait", check=False), "at snapshot 'new'")
+
+
 def test_group_keeps_its_cut_until_every_member_has_the_next(sites):
     a, b = sites.a, sites.b
     volumes, group = ["pair-0", "pair-1"], ("--consistency-group", "pair")
@@ -181,6 +194,7 @@ def test_group_keeps_its_cut_until_every_member_has_the_next(sites):
         wait_until(lambda: fragment in (sites.get_standby("pair-0")["last_error"] or ""), fragment)
 
     back_up_contents("a")
+    sites.create_backup("partial", "pair-0")
     sites.create_standby(*group)
     b.kill_processes("worker-0")
     back_up_contents("b")

@@ -59,11 +59,14 @@ Result<Jobs> plan_backups(ClusterState& state, const proto::StartJobs::Backups& 
     proto::Job& job = index < jobs.size() ? jobs[index] : jobs.emplace_back();
     job.mutable_backup()->set_is_full(request.is_full());
     job.mutable_backup()->set_consistency_group(record.consistency_group());
+    job.mutable_backup()->set_group_volume_count(
+        state.list_consistency_group(record.consistency_group()).size());
     proto::JobVolume& volume = *job.add_volumes();
     volume.set_name(record.name());
     volume.set_lineage_volume_id(record.id());
     volume.set_snapshot(snapshot->name());
     volume.set_identity(snapshot->identity());
+    volume.set_snapshot_epoch(snapshot->epoch());
   }
   return jobs;
 }

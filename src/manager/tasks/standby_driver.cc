@@ -152,6 +152,7 @@ void StandbyDriver::start_update(StandbyEntry& entry) {
 Result<> StandbyDriver::record_cut(StandbyEntry& entry, const proto::Standby& advanced) const {
   proto::Standby record = entry.record;
   record.set_source_snapshot(advanced.source_snapshot());
+  record.set_source_epoch(advanced.source_epoch());
   for (int index = 0; index < record.members_size(); ++index) {
     const StandbyMember reported =
         index < advanced.members_size() ? advanced.members(index) : StandbyMember();

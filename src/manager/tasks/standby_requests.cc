@@ -177,8 +177,14 @@ Result<Entries> select_standbys(StandbyTable& table, const Change& change, bool 
   return entries;
 }
 
-Result<> check_promotable(const StandbyTable& table, const StandbyEntry& entry) {
+Result<> check_promotable(const StandbyTable& table, const StandbyEntry& entry,
+                          const std::string& expected_snapshot) {
   const proto::Standby& record = entry.record;
+  if (!expected_snapshot.empty() && record.source_snapshot() != expected_snapshot) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "standby '{}' is at snapshot '{}', expected '{}'", record.name(),
+                      record.source_snapshot(), expected_snapshot);
+  }
   if (record.is_paused()) {
     return make_error(ErrorCode::kFailedPrecondition, "standby '{}' was not promoted: {}",
                       record.name(), table.describe_standby(entry).last_error());
@@ -206,7 +212,8 @@ void cancel_step(JobQueue& queue, StandbyEntry& entry) {
 
 Result<> change_existing_standbys(JobContext& jobs, const Change& change, const Entries& entries) {
   for (const StandbyEntry* entry : entries) {
-    if (Result<> promotable = check_promotable(jobs.standbys, *entry);
+    if (Result<> promotable =
+            check_promotable(jobs.standbys, *entry, change.expected_source_snapshot());
         !promotable && change.action() == Change::PROMOTE) {
       return promotable;
     }

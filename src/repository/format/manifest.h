@@ -31,11 +31,13 @@ struct SnapshotDescription {
   uint64_t size_bytes = 0;
   VolumeLayout layout;
   VolumeKey key;
-  std::string consistency_group;  // Empty for none.
-  std::string schedule;           // That has started the backup, and prunes it. Empty for none.
+  std::string consistency_group;    // Empty for none.
+  std::string schedule;             // That has started the backup, and prunes it. Empty for none.
+  uint64_t epoch = 0;               // Orders the snapshots of a lineage.
+  uint32_t group_volume_count = 0;  // Of its consistency group, which the cut need not cover.
 
   STEADYDISK_FIELDS(volume, name, identity, cut_identity, created_unix_seconds, size_bytes, layout,
-                    key, consistency_group, schedule)
+                    key, consistency_group, schedule, epoch, group_volume_count)
   bool operator==(const SnapshotDescription&) const = default;
   uint64_t get_block_count() const { return (size_bytes + kBlockSize - 1) / kBlockSize; }
 };
