@@ -11,15 +11,19 @@ class RecentRate {
  public:
   static constexpr Duration kTimeConstant = 100ms;
 
+  explicit RecentRate(Duration time_constant = kTimeConstant) : time_constant_(time_constant) {}
+
   void add_amount(double amount, Instant now) {
-    rate_ = get_rate(now) + amount / std::chrono::duration<double>(kTimeConstant).count();
+    rate_ = get_rate(now) + amount / time_constant_.count();
     update_time_ = now;
   }
   double get_rate(Instant now) const {
-    return rate_ * std::exp(std::chrono::duration<double>(update_time_ - now) / kTimeConstant);
+    return rate_ * std::exp((update_time_ - now) / time_constant_);
   }
+  bool is_negative() const { return rate_ < 0; }
 
  private:
+  std::chrono::duration<double> time_constant_;
   double rate_ = 0;
   Instant update_time_;
 };

@@ -1,3 +1,4 @@
+add_subdirectory(dispatch)
 add_subdirectory(metrics)
 add_subdirectory(group)
 add_subdirectory(export)

@@ -1,4 +1,4 @@
-#include "gateway/export/dispatch_window.h"
+#include "gateway/dispatch/dispatch_window.h"
 #include "gateway/gateway_fixture.h"
 
 namespace steadydisk {
@@ -187,6 +187,19 @@ TEST_F(DispatchTest, PairsOfAdjacentWritesDoNotDisplaceALog) {
   const auto log_write = start_write(*volume, 24 << 10, kMaxPieceBytes, 'c');
   world.run_for(10ms);
   EXPECT_TRUE(log_write->has_value());
+}
+
+TEST_F(DispatchTest, ACopyOverAnEarlierCopyIsNoLog) {
+  const auto start_copy = [&] {
+    start_write(*volume, 0, kMaxPieceBytes, 'a');
+    return start_write(*volume, kMaxPieceBytes, kMaxPieceBytes, 'a');
+  };
+  start_copy();
+  world.run_for(10ms);
+  block_write_flow();
+  const auto last_write = start_copy();
+  world.run_for(10ms);
+  EXPECT_FALSE(last_write->has_value());
 }
 
 TEST_F(DispatchTest, ThePartialLastBlockDoesNotWaitForTheOtherPieces) {

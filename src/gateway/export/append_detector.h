@@ -16,6 +16,10 @@ class AppendDetector {
  public:
   // Call once for each write, when it arrives.
   bool detect_append(Interval write) {
+    // A copy that overwrites an earlier one would otherwise extend that one's writes.
+    if (Interval& earlier = get_recent_write(write.end); earlier.end == write.end) {
+      earlier = {};
+    }
     const auto is_extended = [&](Interval earlier) {
       return earlier.end != 0 && write.begin <= earlier.end && earlier.end < write.end;
     };

@@ -9,9 +9,9 @@
 namespace steadydisk {
 namespace {
 
-// A limited flow keeps one piece queued for each device that a piece waits for.
-constexpr size_t kQueuedReadCost = get_transfer_cost(kMaxPieceBytes);
-constexpr size_t kQueuedWriteCost = 2 * kQueuedReadCost;
+// Small writes wait for both device writes of a large one. So large writes keep at most three
+// quarters of kQueuedWriteCost queued.
+constexpr double kMinWriteFlowCount = 4.0 / 3;
 // Fixed, because the nodes' schedulers delay background reads on purpose.
 constexpr size_t kBackgroundLimit = DispatchWindow::kMaxLimit / 2;
 // The cost that may overtake for each unit of cost that is served in turn.
@@ -22,9 +22,17 @@ constexpr Duration kRepairCheckInterval = 250ms;
 
 // One primary commits less than a gateway can send, so the groups of a volume take turns. Reads of
 // a guest are limited by the gateway, and taking turns would only make their replies a burst.
-uint32_t get_turn(const VolumeRequest& request, uint64_t offset) {
-  const bool takes_turns = request.is_background || request.is_write();
-  return takes_turns ? request.layout.locate_block(offset / kBlockSize).group_index : 0;
+uint32_t get_turn(const VolumeRequest& request, uint32_t group_index) {
+  return request.is_background || request.is_write() ? group_index : 0;
+}
+
+uint32_t find_next_group(const VolumeRequest& request) {
+  return request.layout.locate_block(request.unsplit.begin / kBlockSize).group_index;
+}
+
+size_t get_next_span_cost(const VolumeRequest& request) {
+  const Interval span = request.get_next_span();
+  return get_transfer_cost(request.transfers_data() ? span.end - span.begin : 0);
 }
 
 }  // namespace
@@ -40,8 +48,8 @@ RequestQueue::RequestQueue(GatewayContext& context,
       snapshot_epoch_(snapshot_epoch),
       on_fenced_(std::move(on_fenced)),
       throttle_timer_(context.pool.get_runtime().loop),
-      flows_{Flow(context, kQueuedWriteCost), Flow(context, kQueuedWriteCost),
-             Flow(context, kQueuedReadCost), Flow(context, 0, kBackgroundLimit)} {}
+      flows_{Flow(*this, kQueuedWriteCost), Flow(*this, kQueuedWriteCost),
+             Flow(*this, kQueuedReadCost), Flow(*this, 0, kBackgroundLimit)} {}
 
 void RequestQueue::submit(VolumeRequest&& volume_request) {
   const auto request = requests_.insert(requests_.end(), Request{std::move(volume_request)});
@@ -172,15 +180,23 @@ std::optional<RequestQueue::FlowIndex> RequestQueue::select_flow(const Request& 
 
 void RequestQueue::enqueue_request(std::list<Request>::iterator request, Flow& flow) {
   request->flow = &flow;
-  flow.waiting.push_back(
-      {request->end_offset - request->offset, get_turn(*request, request->offset), request});
+  const uint32_t group_index = find_next_group(*request);
+  flow.waiting.push_back({request->end_offset - request->offset, group_index,
+                          get_turn(*request, group_index), request});
 }
 
 void RequestQueue::admit_request(std::list<Request>::iterator request, Instant now) {
   request->times.release_time = now;
   if (const std::optional<FlowIndex> index = select_flow(*request)) {
-    enqueue_request(request, flows_[*index]);
-    dispatch_pieces(flows_[*index]);
+    Flow& flow = flows_[*index];
+    const size_t cost = get_transfer_cost(request->get_data_bytes());
+    // A copy's requests all collect in its slower flow. The other one is no base load either.
+    const bool follows_excess =
+        cost > SharedWindow::kMaxBatchCost && *index != kAppendFlow &&
+        std::ranges::any_of(flows_, &SharedWindow::Member::needs_turn, &Flow::member);
+    flow.window.record_arrival(cost, !flow.waiting.empty() || follows_excess, now);
+    enqueue_request(request, flow);
+    dispatch_pieces(flow);
   } else {
     held_writes_.push_back(request);
   }
@@ -280,12 +296,16 @@ RequestQueue::Selection RequestQueue::select_request(Flow& flow) {
       smallest != next && flow.overtaking_credit > 0 &&
       smallest->size_bytes < next->request->unsplit.end - next->request->unsplit.begin;
   const auto selected = is_overtaking ? smallest : next;
-  // Overlapping writes lock their blocks in the order of their arrival.
-  const bool overlaps_earlier = selected->request->is_write() &&
-                                std::any_of(oldest, selected, [&](const WaitingRequest& earlier) {
-                                  return earlier.request->overlaps(*selected->request);
-                                });
-  return {overlaps_earlier ? oldest : selected, is_overtaking};
+  return {overlaps_earlier_write(flow, selected) ? oldest : selected, is_overtaking};
+}
+
+// Overlapping writes lock their blocks in the order of their arrival.
+bool RequestQueue::overlaps_earlier_write(const Flow& flow,
+                                          std::deque<WaitingRequest>::const_iterator waiting) {
+  return waiting->request->is_write() &&
+         std::any_of(flow.waiting.begin(), waiting, [&](const WaitingRequest& earlier) {
+           return earlier.request->overlaps(*waiting->request);
+         });
 }
 
 void RequestQueue::dispatch_pieces(Flow& flow) {
@@ -298,41 +318,85 @@ void RequestQueue::dispatch_pieces(Flow& flow) {
   }
 }
 
+bool RequestQueue::try_start_batch(Flow& flow, size_t cost) {
+  const Instant now = context_.pool.get_time();
+  const Instant start_time = flow.window.get_start_time(cost);
+  if (start_time <= now && (!flow.member.needs_turn() || flow.member.try_take_turn(cost))) {
+    return true;
+  }
+  if (&flow != &flows_[kBackgroundFlow]) {
+    const Duration interval = now - std::exchange(flow.wait_time, now);
+    (&flow == &flows_[kAppendFlow] ? context_.limited_logs : context_.limited_flows)
+        .add_amount(std::min(interval, RecentRate::kTimeConstant) / 1.0s, now);
+  }
+  if (start_time > now && start_time != Instant::max()) {
+    count_rare_path<"gateway.flow_paused">();
+    flow.pause_timer.start(start_time - now, [this, &flow] { dispatch_pieces(flow); });
+  }
+  return false;
+}
+
 void RequestQueue::fill_window(Flow& flow) {
+  // The nodes pace background reads.
+  const bool is_excess = flow.window.is_excess() && &flow != &flows_[kBackgroundFlow];
   while (is_serving_ && !flow.waiting.empty()) {
-    const auto [waiting, is_overtaking] = select_request(flow);
-    const auto request = waiting->request;
-    const Interval bytes = request->get_next_span();
-    const size_t cost = get_transfer_cost(request->transfers_data() ? bytes.end - bytes.begin : 0);
-    const Instant now = context_.pool.get_time();
-    if (const Instant start_time = flow.window.get_start_time(cost); start_time > now) {
-      if (!request->is_background) {
-        const Duration interval = now - std::exchange(flow.wait_time, now);
-        (&flow == &flows_[kAppendFlow] ? context_.limited_logs : context_.limited_flows)
-            .add_amount(std::min(interval, RecentRate::kTimeConstant) / 1.0s, now);
-      }
-      if (start_time != Instant::max()) {
-        count_rare_path<"gateway.flow_paused">();
-        flow.pause_timer.start(start_time - now, [this, &flow] { dispatch_pieces(flow); });
-      }
+    flow.member.set_excess_backlog(is_excess);
+    if (flow.member.is_waiting()) {
       return;
+    }
+    const auto [waiting, is_overtaking] = select_request(flow);
+    size_t cost = get_next_span_cost(*waiting->request);
+    if (!try_start_batch(flow, cost)) {
+      return;
+    }
+    const WaitingRequest first = *waiting;
+    start_span(flow, waiting, cost);
+    if (flow.member.needs_turn()) {
+      cost += start_followers(flow, first.group_index, SharedWindow::kMaxBatchCost - cost);
     }
     if (is_overtaking) {
       flow.overtaking_credit -= static_cast<int64_t>(cost);
     } else {
       flow.overtaking_credit = std::min<int64_t>(flow.overtaking_credit, 0) +
                                kOvertakingRatio * static_cast<int64_t>(cost);
-      flow.next_turn = waiting->turn + 1;
+      flow.next_turn = first.turn + 1;
     }
-    request->remove_span(bytes);
-    if (request->is_split()) {
-      flow.waiting.erase(waiting);
+  }
+  flow.member.set_excess_backlog(false);
+}
+
+// They share packets and journal writes, which otherwise takes a long queue at each node.
+size_t RequestQueue::start_followers(Flow& flow, uint32_t group_index, size_t max_cost) {
+  size_t total_cost = 0;
+  for (ptrdiff_t index = 0; total_cost + get_transfer_cost(0) < max_cost &&
+                            index < std::min(std::ssize(flow.waiting), kMaxSearchedRequests);) {
+    const auto waiting = flow.waiting.begin() + index;
+    if (waiting->group_index == group_index &&
+        total_cost + get_transfer_cost(waiting->size_bytes) <= max_cost &&
+        !overlaps_earlier_write(flow, waiting)) {
+      const size_t cost = get_next_span_cost(*waiting->request);
+      start_span(flow, waiting, cost);
+      total_cost += cost;
     } else {
-      waiting->turn = get_turn(*request, request->unsplit.begin);
+      ++index;
     }
-    for (const GroupRange& range : request->list_pieces(bytes)) {
-      start_piece(request, range, bytes.begin, cost);
-    }
+  }
+  return total_cost;
+}
+
+void RequestQueue::start_span(Flow& flow, std::deque<WaitingRequest>::iterator waiting,
+                              size_t cost) {
+  const auto request = waiting->request;
+  const Interval bytes = request->get_next_span();
+  request->remove_span(bytes);
+  if (request->is_split()) {
+    flow.waiting.erase(waiting);
+  } else {
+    waiting->group_index = find_next_group(*request);
+    waiting->turn = get_turn(*request, waiting->group_index);
+  }
+  for (const GroupRange& range : request->list_pieces(bytes)) {
+    start_piece(request, range, bytes.begin, cost);
   }
 }
 
@@ -347,6 +411,9 @@ void RequestQueue::start_piece(std::list<Request>::iterator request, const Group
   piece->cost = cost;
   piece->index = request->piece_count++;
   request->flow->window.add_piece(cost, piece->start_time);
+  if (request->flow->member.needs_turn()) {
+    piece->reservation.emplace(context_.shared_window, cost, piece->start_time);
+  }
   if (!repair_check_timer_.is_pending()) {
     repair_check_timer_.start(kRepairCheckInterval, [this] { check_waiting_pieces(); });
   }
@@ -373,7 +440,7 @@ void RequestQueue::start_piece(std::list<Request>::iterator request, const Group
           .starts_with_barrier = request->needs_barrier || (is_exclusive_query && !has_watermark)});
 }
 
-void RequestQueue::record_latency(const Piece& piece, BaseLatency& base_latency, Duration latency) {
+void RequestQueue::record_latency(Piece& piece, BaseLatency& base_latency, Duration latency) {
   if (piece.cost == 0) {
     return;
   }
@@ -382,15 +449,23 @@ void RequestQueue::record_latency(const Piece& piece, BaseLatency& base_latency,
   // Logs yield only to each other.
   const double other_flow_count =
       request.flow == &flows_[kAppendFlow] ? 0 : context_.limited_flows.get_rate(now);
-  request.flow->window.record_sample(
-      {.cost = piece.cost,
-       .request_bytes = request.transfers_data() ? request.end_offset - request.offset : 0,
-       .latency = latency,
-       .base_latency = base_latency.record_latency(latency, now),
-       .tolerated_delay = context_.pool.get_contention().get_tolerated_delay(now),
-       .has_backlog = !request.flow->waiting.empty(),
-       .flow_count = context_.limited_logs.get_rate(now) + other_flow_count},
-      now);
+  DispatchWindow::Sample sample{
+      .cost = piece.cost,
+      .request_bytes = request.get_data_bytes(),
+      .latency = latency,
+      .base_latency = base_latency.record_latency(latency, now),
+      .tolerated_delay = context_.pool.get_contention().get_tolerated_delay(now),
+      .has_backlog = !request.flow->waiting.empty(),
+      .flow_count = std::max(context_.limited_logs.get_rate(now) + other_flow_count,
+                             request.is_write() ? kMinWriteFlowCount : 1)};
+  sample.path_latency = context_.min_latency = std::min(context_.min_latency, latency);
+  sample.overload_ratio = context_.shared_window.record_queueing(sample, now);
+  request.flow->window.record_sample(sample, now);
+  if (piece.reservation) {
+    piece.reservation->record_sample(sample, now);
+    // The turns keep the flow from testing its own limit.
+    request.flow->window.set_limit(context_.shared_window.get_member_limit());
+  }
 }
 
 CompletedRequest RequestQueue::describe_completion(const Request& request) const {
@@ -455,6 +530,7 @@ void RequestQueue::finish_piece(std::list<Piece>::iterator piece, Result<> resul
     requests_.erase(request);
   }
   dispatch_pieces(flow);
+  context_.shared_window.grant_turns();
   report_if_idle();
 }
 
@@ -515,6 +591,7 @@ void RequestQueue::fail_requests(const Error& error) {
   held_writes_.clear();
   for (Flow& flow : flows_) {
     flow.waiting.clear();
+    flow.member.set_excess_backlog(false);
   }
   requests_.clear();
 }

@@ -9,15 +9,17 @@
 #include <variant>
 #include <vector>
 
+#include "gateway/dispatch/dispatch_window.h"
 #include "gateway/export/append_detector.h"
-#include "gateway/export/dispatch_window.h"
 #include "gateway/export/rate_limiter.h"
+#include "gateway/export/volume_request.h"
 
 namespace steadydisk {
 
 // Executes one export's requests. They wait in FIFO order for the volume's IOPS and bandwidth
 // limits, and are then split into pieces of one message, as fast as their flow's window allows.
 // Within a flow, smaller requests overtake larger ones, which keep a quarter of the window.
+// A flow that takes turns in the SharedWindow sends a batch to one group in each turn.
 // Overlapping writes take effect in the order of their submission.
 class RequestQueue {
  public:
@@ -72,12 +74,14 @@ class RequestQueue {
     GroupRange range;
     size_t cost = 0;  // Zero once it has left the window to wait for a repair.
     size_t index = 0;
+    std::optional<SharedWindow::Reservation> reservation;  // If it has started in a turn.
     std::variant<std::monostate, GroupRead, GroupWrite> operation;
   };
   // A request that is not yet split to its end.
   struct WaitingRequest {
     uint64_t size_bytes;
-    uint32_t turn;  // Requests with different values take turns.
+    uint32_t group_index;  // Of the next piece.
+    uint32_t turn;         // Requests with different values take turns.
     std::list<Request>::iterator request;
   };
   struct Selection {
@@ -87,11 +91,14 @@ class RequestQueue {
   // Each has its own window, so a log write waits for neither a checkpoint nor a scan.
   enum FlowIndex : uint8_t { kAppendFlow, kWriteFlow, kReadFlow, kBackgroundFlow, kFlowCount };
   struct Flow {
-    Flow(GatewayContext& context, size_t queued_cost,
+    Flow(RequestQueue& queue, size_t queued_cost,
          size_t initial_limit = DispatchWindow::kBurstLimit)
-        : window(queued_cost, initial_limit), pause_timer(context.pool.get_runtime().loop) {}
+        : window(queued_cost, initial_limit),
+          member(queue.context_.shared_window, [this, &queue] { queue.dispatch_pieces(*this); }),
+          pause_timer(queue.context_.pool.get_runtime().loop) {}
 
     DispatchWindow window;
+    SharedWindow::Member member;
     Timer pause_timer;
     std::deque<WaitingRequest> waiting;  // Oldest first.
     Instant wait_time;                   // When a piece last had to wait.
@@ -129,10 +136,17 @@ class RequestQueue {
   // Also releases the held writes that no longer overlap a waiting write.
   void dispatch_pieces(Flow& flow);
   void fill_window(Flow& flow);
+  // If false, the flow resumes once it may.
+  bool try_start_batch(Flow& flow, size_t cost);
+  static bool overlaps_earlier_write(const Flow& flow,
+                                     std::deque<WaitingRequest>::const_iterator waiting);
+  // Starts waiting requests of one group, within `max_cost`. Returns their cost.
+  size_t start_followers(Flow& flow, uint32_t group_index, size_t max_cost);
+  void start_span(Flow& flow, std::deque<WaitingRequest>::iterator waiting, size_t cost);
   // `offset` is that of the span in the volume.
   void start_piece(std::list<Request>::iterator request, const GroupRange& group_range,
                    uint64_t offset, size_t cost);
-  void record_latency(const Piece& piece, BaseLatency& base_latency, Duration latency);
+  void record_latency(Piece& piece, BaseLatency& base_latency, Duration latency);
   CompletedRequest describe_completion(const Request& request) const;
   void handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply);
   void handle_write(std::list<Piece>::iterator piece, Result<> result);

@@ -4,13 +4,11 @@
 #include <variant>
 #include <vector>
 
+#include "gateway/dispatch/dispatch_window.h"
 #include "gateway/group/group_write.h"
 #include "volume/volume.h"
 
 namespace steadydisk {
-
-// A write of up to this size within one stripe unit is one piece, and so atomic.
-inline constexpr size_t kMaxPieceBytes = size_t{64} << 10;
 
 // The bytes of one group that one message covers.
 struct GroupRange {
@@ -30,6 +28,7 @@ struct VolumeRequest {
   bool is_change_query() const { return kind >= ReadRequest::Kind::kChanges; }
   // Zeroing and queries transfer no data.
   bool transfers_data() const { return is_read() || !data.empty(); }
+  uint64_t get_data_bytes() const { return transfers_data() ? end_offset - offset : 0; }
 
   bool is_split() const { return unsplit.begin == unsplit.end; }
   uint64_t find_span_end(uint64_t span_offset) const;

@@ -6,7 +6,8 @@
 #include <set>
 
 #include "client/node_pool.h"
-#include "gateway/group/base_latency.h"
+#include "gateway/dispatch/base_latency.h"
+#include "gateway/dispatch/shared_window.h"
 #include "gateway/group/hedge_delay.h"
 #include "gateway/group/step_queue.h"
 #include "gateway/metrics/gateway_metrics.h"
@@ -28,9 +29,11 @@ struct GatewayContext {
   // By the group's primary.
   absl::flat_hash_map<NodeId, BaseLatency> base_write_latencies;
   absl::flat_hash_map<NodeId, BaseLatency> base_read_latencies;
+  Duration min_latency = Duration::max();  // Of all pieces so far.
   // Their rates count the flows of appends, and the other flows, that wait for their windows.
   RecentRate limited_logs;
   RecentRate limited_flows;
+  SharedWindow shared_window{pool.get_runtime().loop};
   // By the bit width of the number of blocks that the reply carries.
   std::array<HedgeDelay, std::bit_width(kMaxTransferBlocks) + 1> read_hedges;
   HedgeDelay background_read_hedge{1s, 10s};

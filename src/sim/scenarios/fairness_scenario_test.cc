@@ -191,9 +191,7 @@ TEST_P(FairnessTest, DelayOfAnotherGatewayStaysBounded) {
   measure_traffic(0, 2s);
   const Series busy = measure_series(400ms, has_large_requests() ? 15 : 3);
   EXPECT_LT(busy.mean.mean_quiet_latency, bound);
-  if (!has_large_requests()) {
-    EXPECT_LT(busy.worst.mean_quiet_latency, bound);
-  }
+  EXPECT_LT(busy.worst.mean_quiet_latency, bound);
 }
 
 TEST_P(FairnessTest, DelayOfAnotherGatewayIsBoundedAtAnyRoundTrip) {
@@ -232,8 +230,7 @@ TEST_P(FairnessTest, ContendedRateDoesNotFallWithTheRoundTrip) {
       EXPECT_GT(first.link_utilization, 0.9);
       continue;
     }
-    // Large requests miss the target while their flow drains its queue, once in each period of 1 to
-    // 3 s. They also take up to three periods to adapt to a longer path.
+    // Large requests take up to three periods to adapt to a longer path.
     const Series series = measure_series(round_trip == 6ms ? 3s : 0s, 5);
     // On a short path, large reads also take the jitter for a queue.
     const bool has_jitter = !GetParam().is_write && round_trip == 500us;
@@ -272,7 +269,7 @@ TEST_P(LargeWriteFairnessTest, ContendedRateFillsTheLinkInEveryWindow) {
   for (int count = 0; count < 30 && utilization > 0.9; ++count) {
     utilization = measure_traffic(kBusyIops, 0s).link_utilization;
   }
-  run_expected_failure([&] { EXPECT_GT(utilization, 0.9); });
+  EXPECT_GT(utilization, 0.9);
 }
 
 TEST_P(LargeWriteFairnessTest, DelayOfAnotherGatewayIsBoundedInEveryWindow) {
@@ -286,7 +283,7 @@ TEST_P(LargeWriteFairnessTest, DelayOfAnotherGatewayIsBoundedInEveryWindow) {
   for (int count = 0; count < 50 && latency < bound; ++count) {
     latency = measure_traffic(kBusyIops, 0s).mean_quiet_latency;
   }
-  run_expected_failure([&] { EXPECT_LT(latency, bound); });
+  EXPECT_LT(latency, bound);
 }
 
 INSTANTIATE_TEST_SUITE_P(Traffic, LargeWriteFairnessTest,

@@ -1,14 +1,23 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
-#include "gateway/export/volume_request.h"
+#include "base/time.h"
+#include "client/recent_rate.h"
 
 namespace steadydisk {
 
+// A write of up to this size within one stripe unit is one piece, and so atomic.
+inline constexpr size_t kMaxPieceBytes = size_t{64} << 10;
+
 // A device and an event loop each spend about as long on an operation as on 8 KiB of data.
 constexpr size_t get_transfer_cost(size_t data_bytes) { return data_bytes + (size_t{8} << 10); }
+
+// A limited flow keeps one piece queued for each device that a piece waits for.
+inline constexpr size_t kQueuedReadCost = get_transfer_cost(kMaxPieceBytes);
+inline constexpr size_t kQueuedWriteCost = 2 * kQueuedReadCost;
 
 // Limits the cost that one flow of pieces has in flight. As in TCP Vegas, the limit settles where
 // the flow has its share of `queued_cost` queued or in service, and the rest on the wire:
@@ -17,6 +26,9 @@ constexpr size_t get_transfer_cost(size_t data_bytes) { return data_bytes + (siz
 //
 // So flows that meet the same delay get the same rate at any round trip, and a flow below that rate
 // keeps a limit for bursts. See journal/dispatcher.md.
+//
+// The rate that a flow has lately sent without waiting is its base load, which no delay throttles.
+// A flow without one is an excess flow. See journal/base-load.md.
 class DispatchWindow {
  public:
   // A flow below its rate can have this much in flight, which covers a large log write.
@@ -25,13 +37,28 @@ class DispatchWindow {
   static constexpr size_t kMaxLimit = size_t{4} << 20;
 
   struct Sample {
+    // On a long path, requests notice a queue less, and the limit has further to grow.
+    Duration get_excess_delay() const {
+      return latency - base_latency - std::max(tolerated_delay, base_latency / 4);
+    }
+    double get_relative_size() const {
+      return std::max(1.0, static_cast<double>(request_bytes) / get_transfer_cost(0));
+    }
+    // A long path has more jitter, which counts as queueing. So small requests may keep this many
+    // times as much queued, or a database would be throttled before it has a base load.
+    double get_path_factor() const {
+      return std::clamp<double>(path_latency / (250.0us * get_relative_size()), 1.0, 8.0);
+    }
+
     size_t cost = 0;
     size_t request_bytes = 0;  // The data of the piece's whole request.
     Duration latency{};        // From dispatch.
     Duration base_latency{};
     Duration tolerated_delay{};
-    bool has_backlog = false;  // Other pieces wait for the window.
-    double flow_count = 1;     // How many flows divide `queued_cost`.
+    bool has_backlog = false;   // Other pieces wait for the window.
+    double flow_count = 1;      // How many flows divide `queued_cost`.
+    Duration path_latency{};    // The lowest that the gateway has seen, which no overload raises.
+    double overload_ratio = 1;  // See SharedWindow::record_queueing().
   };
 
   DispatchWindow(size_t queued_cost, size_t initial_limit)
@@ -42,12 +69,18 @@ class DispatchWindow {
   // leaves a pause after each piece.
   Instant get_start_time(size_t cost) const;
   bool is_empty() const { return in_flight_cost_ == 0; }
+  bool is_excess() const { return base_request_rate_.is_negative(); }
+  size_t get_limit() const { return static_cast<size_t>(limit_); }
+  void set_limit(size_t limit) { limit_ = static_cast<double>(limit); }
+  // `cost` is that of the whole request. It waits if it has a backlog ahead, or exceeds the limit.
+  void record_arrival(size_t cost, bool has_backlog, Instant now);
   void add_piece(size_t cost, Instant now);
   // Call for a successful piece, before remove_piece().
   void record_sample(const Sample& sample, Instant now);
   void remove_piece(size_t cost);
 
  private:
+  double compute_min_limit(Instant now) const;
   void schedule_probe(Instant now);
   void adapt_limit(const Sample& sample, Duration interval);
 
@@ -55,11 +88,14 @@ class DispatchWindow {
   double limit_;
   size_t in_flight_cost_ = 0;
   size_t dispatched_cost_ = 0;  // In flight at the last dispatch: a drain must not cut the limit.
+  // Much slower than the limit, which therefore throttles a new flow before it has a base load.
+  RecentRate base_request_rate_{5s};
   Instant sample_time_;
   Sample sample_;  // The latest.
   Instant probe_time_;
   size_t probe_piece_count_ = 0;  // That have yet to start.
-  Instant paced_time_;            // When the next piece may start, if the limit allows it.
+  size_t probe_limit_ = 0;
+  Instant paced_time_;  // When the next piece may start, if the limit allows it.
 };
 
 }  // namespace steadydisk

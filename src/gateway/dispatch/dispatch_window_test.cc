@@ -1,11 +1,11 @@
-#include "gateway/export/dispatch_window.h"
+#include "gateway/dispatch/dispatch_window.h"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 #include <list>
 
-#include "gateway/group/base_latency.h"
+#include "gateway/dispatch/base_latency.h"
 
 namespace steadydisk {
 namespace {

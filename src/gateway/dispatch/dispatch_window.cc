@@ -1,11 +1,12 @@
-#include "gateway/export/dispatch_window.h"
+#include "gateway/dispatch/dispatch_window.h"
 
 #include <algorithm>
 #include <utility>
 
 #include "base/check.h"
 #include "client/recent_rate.h"
-#include "gateway/group/base_latency.h"
+#include "gateway/dispatch/base_latency.h"
+#include "group/layout.h"
 
 namespace steadydisk {
 namespace {
@@ -15,11 +16,18 @@ using Seconds = std::chrono::duration<double>;
 // In cost per second. It bounds the pause after a piece to 18 ms.
 constexpr double kMinRate = 4e6;
 constexpr size_t kPieceCost = get_transfer_cost(kMaxPieceBytes);
+// A flow loses its base load while over a third of its requests wait. So the backlog of a pause
+// must hold over two seconds of its traffic to make it an excess flow.
+constexpr double kWaitingRequestWeight = -2;
+// The window allows twice the base load, so that a backlog drains, in requests of 8 KiB.
+constexpr double kBaseRequestCost = 2 * get_transfer_cost(8 << 10);
+// Per second. A flow that has filled an idle cluster must yield to those that start later.
+constexpr double kMaxBaseRequestRate = 5000;
 
 }  // namespace
 
 Instant DispatchWindow::get_start_time(size_t cost) const {
-  if (probe_piece_count_ > 0 && !is_empty() && in_flight_cost_ + cost > kPieceCost) {
+  if (probe_piece_count_ > 0 && !is_empty() && in_flight_cost_ + cost > probe_limit_) {
     return Instant::max();
   }
   const double usage = static_cast<double>(in_flight_cost_ + cost) / limit_;
@@ -29,6 +37,11 @@ Instant DispatchWindow::get_start_time(size_t cost) const {
   return is_empty()
              ? sample_time_ + std::chrono::duration_cast<Duration>(sample_.latency * (usage - 1))
              : Instant::max();
+}
+
+void DispatchWindow::record_arrival(size_t cost, bool has_backlog, Instant now) {
+  const bool is_waiting = has_backlog || in_flight_cost_ + cost > get_limit();
+  base_request_rate_.add_amount(is_waiting ? kWaitingRequestWeight : 1, now);
 }
 
 // On a long path, a whole window sent at once would queue behind itself.
@@ -42,14 +55,18 @@ void DispatchWindow::add_piece(size_t cost, Instant now) {
 }
 
 // A queue that never drains would count as base latency, and the limit would grow on top of it. So,
-// as in BBR, a flow with a lasting backlog sends a lone piece to each group once in each period.
-// The flows of a gateway do so at the same time.
+// as in BBR, a flow with a lasting backlog sends a piece to each group once in each period, with
+// less in flight than the path holds without a queue. The flows of a gateway do so at the same
+// time.
 void DispatchWindow::schedule_probe(Instant now) {
   const Duration period = BaseLatency::get_period(sample_.base_latency);
   if (!sample_.has_backlog) {
     probe_time_ = std::max(probe_time_, now + RecentRate::kTimeConstant);
   } else if (now >= probe_time_ && limit_ > kPieceCost) {
     probe_piece_count_ = kGroupsPerStripe + 1;
+    const double path_cost = limit_ * (Seconds(sample_.base_latency) / sample_.latency);
+    probe_limit_ =
+        static_cast<size_t>(std::max<double>(kPieceCost, (path_cost - 2 * queued_cost_) * 3 / 4));
     // The samples after the probe see a short queue, and add this again.
     limit_ -= std::min(queued_cost_, limit_ / 2);
     probe_time_ = now + period - now.time_since_epoch() % period;
@@ -64,16 +81,24 @@ void DispatchWindow::record_sample(const Sample& sample, Instant now) {
   if (probe_piece_count_ == 0) {
     adapt_limit(sample_, interval);
   }
+  limit_ = std::max(limit_, compute_min_limit(now));
+}
+
+double DispatchWindow::compute_min_limit(Instant now) const {
+  const double seconds = Seconds(sample_.latency).count();
+  const double base_rate =
+      kBaseRequestCost * std::min(base_request_rate_.get_rate(now), kMaxBaseRequestRate);
   // Under overload, several small pieces must stay in flight to share packets and journal writes.
-  limit_ =
-      std::max(limit_, std::min<double>(kMinRate * Seconds(sample_.latency).count(), kPieceCost));
+  return std::max(std::min<double>(kMinRate * seconds, kPieceCost),
+                  std::min<double>(base_rate * seconds, kBurstLimit));
 }
 
 void DispatchWindow::adapt_limit(const Sample& sample, Duration interval) {
   // Limited flows share one queue, so that the delay does not grow with their number. Small
   // requests yield less, or a busy database would get no more than each of a hundred copies.
-  const double relative_size = static_cast<double>(sample.request_bytes) / get_transfer_cost(0);
-  const double divisor = std::max(1.0, std::min(sample.flow_count, relative_size));
+  const double divisor = std::clamp(sample.flow_count, 1.0, sample.get_relative_size());
+  const double share = queued_cost_ * (is_excess() ? 1 : sample.get_path_factor()) /
+                       std::max(divisor, sample.overload_ratio);
 
   // The limit at most halves in one round, which keeps the feedback stable. It follows small
   // requests more slowly, so a short disturbance does not throttle a busy database.
@@ -83,15 +108,12 @@ void DispatchWindow::adapt_limit(const Sample& sample, Duration interval) {
       2 * round_time, std::min<Seconds>(round_time * kBurstLimit /
                                             std::max(sample.request_bytes, get_transfer_cost(0)),
                                         RecentRate::kTimeConstant));
-  // On a long path, requests notice a queue less, and the limit has further to grow.
-  const Seconds excess_delay = sample.latency - sample.base_latency -
-                               std::max(sample.tolerated_delay, sample.base_latency / 4);
-  limit_ += (queued_cost_ / divisor * Seconds(interval) - cost * excess_delay) / time_constant;
+  limit_ += (share * Seconds(interval) - cost * sample.get_excess_delay()) / time_constant;
 
   // A limit far above the cost in flight has not been tested against the delay.
   const auto tested_limit =
       static_cast<double>(std::clamp(2 * dispatched_cost_, kBurstLimit, kMaxLimit));
-  limit_ = std::min(limit_, sample.has_backlog ? kMaxLimit / divisor : tested_limit);
+  limit_ = std::min(limit_, sample.has_backlog ? kMaxLimit / std::floor(divisor) : tested_limit);
 }
 
 void DispatchWindow::remove_piece(size_t cost) {

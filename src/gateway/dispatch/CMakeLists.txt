@@ -1,0 +1,1 @@
+add_component(gateway_dispatch DEPENDS steadydisk_client TEST_DEPENDS steadydisk_simio)
