@@ -45,6 +45,7 @@ for 50 of their own intervals. That timeout only causes the exit, and nothing is
 | It fails later | The predecessor resumes, and fences the units that it has given up. Their clients reconnect. Only one `Transfer` is unacknowledged, so a binary that crashes on its first costs one unit. |
 | The predecessor fails before the `Offer` | The successor exits. It is an ordinary crash. |
 | It fails later | The successor resumes, and fences the units that it lacks. Their clients reconnect. systemd instead restarts the whole service. |
+| The successor cannot load a volume within 5 s | It exits, and the predecessor resumes. |
 | The state file cannot be saved within 5 s | `Refusal`. |
 | A unit does not drain in 2 ms | It serves again, and is retried in the next of 16 rounds. So a slow write does not make the following ones late. |
 | It drains in none | All such units drain together: their readers for up to 5 s, and then, without their rate limits, all connections for up to 5 s. Then they move anyway: a volume with a pending request fences, and an NBD connection with an unanswered one is closed. |

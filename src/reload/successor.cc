@@ -10,6 +10,8 @@ namespace {
 
 // For a node that neither answers nor has become suspect.
 constexpr Duration kConnectTimeout = 1s;
+// A volume may wait for something that only a manager can send, and neither process has one.
+constexpr Duration kLoadTimeout = 5s;
 constexpr Duration kPollInterval = 1ms;
 
 }  // namespace
@@ -51,17 +53,24 @@ void Successor::start_takeover(Participants participants, Handlers handlers) {
     } else if (has_predecessor_exited_) {
       handle_close();
     } else {
-      wait_for_nodes(loop_.get_time() + kConnectTimeout);
+      wait_for_nodes(loop_.get_time());
     }
   });
 }
 
-void Successor::wait_for_nodes(Instant deadline) {
+void Successor::wait_for_nodes(Instant start_time) {
   Core& core = *participants_.core;
-  if (core.are_groups_loaded() && (core.poll_nodes_connected() || loop_.get_time() >= deadline)) {
+  const Duration elapsed_time = loop_.get_time() - start_time;
+  if (core.are_groups_loaded() &&
+      (core.poll_nodes_connected() || elapsed_time >= kConnectTimeout)) {
     send_ready();
+  } else if (elapsed_time >= kLoadTimeout) {
+    report_error(
+        {ErrorCode::kUnavailable, fmt::format("a volume is not ready to be taken over after {} s; "
+                                              "see the gateway's alarms in `status`",
+                                              kLoadTimeout / 1s)});
   } else {
-    timer_.start(kPollInterval, [this, deadline] { wait_for_nodes(deadline); });
+    timer_.start(kPollInterval, [this, start_time] { wait_for_nodes(start_time); });
   }
 }
 

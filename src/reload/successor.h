@@ -37,7 +37,7 @@ class Successor {
   void handle_timeout();
   void handle_close();
   void report_error(const Error& error);
-  void wait_for_nodes(Instant deadline);
+  void wait_for_nodes(Instant start_time);
   void send_ready();
   void finish_takeover(const Result<>& result);
 
