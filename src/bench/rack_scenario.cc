@@ -1,3 +1,4 @@
+#include "bench/harness/cpu_pinning.h"
 #include "bench/scenarios.h"
 #include "bench/storm.h"
 
@@ -40,6 +41,7 @@ void add_outage_targets(Report& report, const std::string& phase, const std::str
 void measure_host_outage(Report& report, const BenchOptions& options, ClusterShape shape) {
   shape.nodes_per_host = 2;
   ClusterRun run(report, options, scale_shape(shape, options));
+  const DaemonPinning pinning(report, options, run);
   measure_outage(run, options, "host", "host-2");
   run.wait_for_redundancy(shape.nodes_per_host);
   run.finish_run();
@@ -49,6 +51,7 @@ void measure_host_outage(Report& report, const BenchOptions& options, ClusterSha
 void measure_rack_outages(Report& report, const BenchOptions& options, ClusterShape shape) {
   shape.rack_count = 4;
   ClusterRun run(report, options, scale_shape(shape, options));
+  const DaemonPinning pinning(report, options, run);
   const Duration duration = scale_duration(kPhaseDuration, options);
   measure_outage(run, options, "rack", "rack-2");
   signal_failure_domain(run, "rack-2", SIGCONT);

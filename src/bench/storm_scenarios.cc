@@ -1,5 +1,6 @@
 #include <cmath>
 
+#include "bench/harness/cpu_pinning.h"
 #include "bench/scenarios.h"
 #include "bench/storm.h"
 
@@ -19,6 +20,7 @@ void measure_baseline(Report& report, const BenchOptions& options, const Cluster
     return;
   }
   ClusterRun run(report, options, scale_shape(shape, options));
+  const DaemonPinning pinning(report, options, run);
   run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
   run_idle_phase(run, options, name);
   run.finish_run();
@@ -101,6 +103,7 @@ void run_storm(Report& report, const BenchOptions& options) {
 
   shape.iops *= options.load_factor;
   ClusterRun run(report, options, scale_shape(shape, options));
+  const DaemonPinning pinning(report, options, run);
   run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
   const RebuildSummary rebuild = measure_storm(report, options, run, SIGSTOP).second;
 
@@ -138,6 +141,7 @@ void run_aged(Report& report, const BenchOptions& options) {
   ClusterShape shape = make_storm_shape();
   shape.node_settings["scrub_interval"] = "5m";
   ClusterRun run(report, options, scale_shape(shape, options));
+  const DaemonPinning pinning(report, options, run);
   const auto [all_disks, total_bytes] = add_filler_volumes(run, options);
   // Each client byte is stored three times, so this overwrites the capacity three times.
   const double pass_count =

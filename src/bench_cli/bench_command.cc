@@ -165,6 +165,12 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
         "--no-baselines", [&options] { options.has_baselines = false; },
         "Skip the separate clusters that some targets compare with");
   }
+  if (scenario.run == bench::run_storm || scenario.run == bench::run_aged ||
+      scenario.run == bench::run_rack) {
+    command.add_flag_callback(
+        "--no-pinning", [&options] { options.pins_daemons = false; },
+        "Let nodes and gateways share all CPUs with the other processes");
+  }
   if (scenario.run == bench::run_gray) {
     std::set<std::string> names;
     for (const bench::GrayCondition& condition : bench::kGrayConditions) {

@@ -27,6 +27,7 @@ struct BenchOptions {
   bool uses_vhost_user = false;  // Snapshots always use NBD.
   // Whether to run the separate clusters that some targets compare with.
   bool has_baselines = true;
+  bool pins_daemons = true;                  // See DaemonPinning.
   std::vector<std::string> gray_conditions;  // By name. Empty selects all.
   bool is_victim_slow = false;
   bool pauses_second_node = false;
