@@ -15,6 +15,7 @@ void Reclaimer::schedule_step() {
   for (const MemberId member_id : state_.reclaim_requests) {
     Scan& scan = scans_[member_id];
     scan.must_repeat = scan.next_block > 0;
+    update_backlog(member_id, scan);
   }
   state_.reclaim_requests.clear();
   if ((scans_.empty() && state_.deleted_versions.empty()) || std::exchange(is_step_queued_, true)) {
@@ -29,17 +30,19 @@ void Reclaimer::schedule_step() {
 bool Reclaimer::has_pending_scan(MemberId member_id) const { return scans_.contains(member_id); }
 
 uint64_t Reclaimer::count_backlog_slots() const {
-  uint64_t slot_count = 0;
+  uint64_t slot_count = scan_backlog_slot_count_;
   for (const DeletedVersions& deleted : state_.deleted_versions) {
     slot_count += deleted.versions.get_usage().slot_count;
   }
-  for (const auto& [member_id, scan] : scans_) {
-    const auto replica = state_.get_replicas().find(member_id);
-    if (replica != state_.get_replicas().end()) {
-      slot_count += replica->second.get_usage().retained_slot_count;
-    }
-  }
   return slot_count;
+}
+
+void Reclaimer::update_backlog(MemberId member_id, Scan& scan) {
+  const auto replica = state_.get_replicas().find(member_id);
+  scan_backlog_slot_count_ -= scan.backlog_slot_count;
+  scan.backlog_slot_count =
+      replica == state_.get_replicas().end() ? 0 : replica->second.get_usage().retained_slot_count;
+  scan_backlog_slot_count_ += scan.backlog_slot_count;
 }
 
 void Reclaimer::run_step(BackgroundScheduler::Permit& permit) {
@@ -87,6 +90,7 @@ size_t Reclaimer::continue_scan() {
   }
   auto& [member_id, scan] = *entry;
   last_member_id_ = member_id;
+  update_backlog(member_id, scan);
   const auto replica = state_.get_replicas().find(member_id);
   const std::optional<BlockRange> blocks =
       replica == state_.get_replicas().end()
@@ -94,8 +98,9 @@ size_t Reclaimer::continue_scan() {
           : replica->second.get_versions().find_step_range(scan.next_block, kVersionsPerStep);
   if (!blocks) {
     if (scan.must_repeat) {
-      scan = {};
+      scan = {.backlog_slot_count = scan.backlog_slot_count};
     } else {
+      scan_backlog_slot_count_ -= scan.backlog_slot_count;
       scans_.erase(entry);
     }
     return 0;

@@ -28,9 +28,11 @@ class Reclaimer {
  private:
   struct Scan {
     BlockNumber next_block = 0;
-    bool must_repeat = false;  // A request arrived after the scan had begun.
+    bool must_repeat = false;         // A request arrived after the scan had begun.
+    uint64_t backlog_slot_count = 0;  // The retained slots, at the last request or step.
   };
 
+  void update_backlog(MemberId member_id, Scan& scan);
   // Each returns the number of versions that it examined.
   size_t free_deleted_range();
   size_t continue_scan();
@@ -42,9 +44,10 @@ class Reclaimer {
   StoreState& state_;
   Journal& journal_;
   std::map<MemberId, Scan> scans_;
-  MemberId last_member_id_ = 0;  // Scans take turns.
-  bool is_step_queued_ = false;  // Also while next_step_timer_ is pending.
-  Timer next_step_timer_;        // One iteration of the loop runs one step at most.
+  uint64_t scan_backlog_slot_count_ = 0;  // The sum over `scans_`.
+  MemberId last_member_id_ = 0;           // Scans take turns.
+  bool is_step_queued_ = false;           // Also while next_step_timer_ is pending.
+  Timer next_step_timer_;                 // One iteration of the loop runs one step at most.
 };
 
 }  // namespace steadydisk
