@@ -26,6 +26,14 @@ std::vector<CpuList> take_cpus(CpuList& cpus, size_t process_count, size_t cpus_
   return lists;
 }
 
+void pin_thread(pid_t thread_id, const CpuList& cpus) {
+  cpu_set_t cpu_set{};
+  for (const int cpu : cpus) {
+    CPU_SET(cpu, &cpu_set);
+  }
+  sched_setaffinity(thread_id, sizeof(cpu_set), &cpu_set);
+}
+
 }  // namespace
 
 std::optional<CpuAssignment> assign_cpus(CpuList cpus, size_t node_count, size_t gateway_count,
@@ -51,14 +59,10 @@ CpuList list_allowed_cpus() {
 }
 
 void set_allowed_cpus(pid_t pid, const CpuList& cpus) {
-  cpu_set_t cpu_set{};
-  for (const int cpu : cpus) {
-    CPU_SET(cpu, &cpu_set);
-  }
   std::error_code error;  // The process or a thread may have exited.
   for (const auto& task :
        std::filesystem::directory_iterator(fmt::format("/proc/{}/task", pid), error)) {
-    sched_setaffinity(std::stoi(task.path().filename()), sizeof(cpu_set), &cpu_set);
+    pin_thread(std::stoi(task.path().filename()), cpus);
   }
 }
 
@@ -72,7 +76,9 @@ DaemonPinning::DaemonPinning(Report& report, const BenchOptions& options, const 
     return;
   }
   for (size_t index = 0; index < node_pids.size(); ++index) {
-    set_allowed_cpus(node_pids[index], assignment->node_cpus[index]);
+    // A TLS handshake on the I/O thread's CPU would stall it for milliseconds.
+    set_allowed_cpus(node_pids[index], assignment->shared_cpus);
+    pin_thread(node_pids[index], assignment->node_cpus[index]);
   }
   for (size_t index = 0; index < gateway_pids.size(); ++index) {
     set_allowed_cpus(gateway_pids[index], assignment->gateway_cpus[index]);

@@ -17,11 +17,12 @@ using CpuList = std::vector<int>;
 struct CpuAssignment {
   std::vector<CpuList> node_cpus;
   std::vector<CpuList> gateway_cpus;
-  CpuList shared_cpus;  // For the load generator, the manager and etcd.
+  CpuList shared_cpus;  // For the load generator, the manager, etcd and nodes' other threads.
 };
 
-// Gives each node one of `cpus`, and each gateway one for each of its threads, as docs/sizing.md
-// advises for real hosts. Returns nothing if fewer than `min_shared_count` would remain.
+// Gives each node's I/O thread one of `cpus`, and each gateway one for each of its threads, as
+// docs/sizing.md advises for real hosts. Returns nothing if fewer than `min_shared_count` would
+// remain.
 std::optional<CpuAssignment> assign_cpus(CpuList cpus, size_t node_count, size_t gateway_count,
                                          size_t min_shared_count);
 
