@@ -93,3 +93,10 @@ were late more often than the idle ones, by 1.4 to 41 times. The pauses above ar
 | --- | --- | --- | --- |
 | NBD, scale 0.25, stolen time | 5,674; 5,195; 1,950 | 2,840; 8,750; 648 | 180 of 4,150; 109 of 3,453; 9 of 3,299 |
 | vhost-user, scale 0.25, stolen time | 975; 222 | 4,952; 772 | 61 of 5,536; 49 of 5,415 |
+
+At full size on a 32-core Zen 3 VM, with the release build of `82eb598` and unpinned daemons, **the target of no late write at a handover is missed**. Each row is one run. The late writes waited in the gateway's queue stage.
+
+| | Late per million: idle | With reloads | Late writes that overlap a reload | Longest, ms |
+| --- | --- | --- | --- | --- |
+| NBD, with 0.43 stolen cores | 19 | 475 | 320 of 48,600 | 25 |
+| vhost-user | 0 | 117 | 105 of 79,300 | 30 |
