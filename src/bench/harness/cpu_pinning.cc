@@ -71,10 +71,11 @@ DaemonPinning::DaemonPinning(Report& report, const BenchOptions& options, const 
   const std::vector<pid_t> gateway_pids = run.list_pids("gateway");
   const auto assignment = assign_cpus(cpus_, node_pids.size(), gateway_pids.size(),
                                       run.get_shape().thread_count + kControlPlaneCpuCount);
-  report.setup["pinned"] = options.pins_daemons && assignment.has_value();
-  if (!options.pins_daemons || !assignment) {
+  // A smaller run may share the machine, and several would choose the same CPUs.
+  if (!options.pins_daemons || options.scale < 1 || !assignment) {
     return;
   }
+  report.setup["pinned"] = true;
   for (size_t index = 0; index < node_pids.size(); ++index) {
     // A TLS handshake on the I/O thread's CPU would stall it for milliseconds.
     set_allowed_cpus(node_pids[index], assignment->shared_cpus);
