@@ -300,8 +300,8 @@ RequestQueue::Selection RequestQueue::select_request(Flow& flow) {
 }
 
 // Overlapping writes lock their blocks in the order of their arrival.
-bool RequestQueue::overlaps_earlier_write(const Flow& flow,
-                                          std::deque<WaitingRequest>::const_iterator waiting) {
+bool RequestQueue::overlaps_earlier_write(
+    const Flow& flow, const std::deque<WaitingRequest>::const_iterator& waiting) {
   return waiting->request->is_write() &&
          std::any_of(flow.waiting.begin(), waiting, [&](const WaitingRequest& earlier) {
            return earlier.request->overlaps(*waiting->request);

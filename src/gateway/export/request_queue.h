@@ -139,7 +139,7 @@ class RequestQueue {
   // If false, the flow resumes once it may.
   bool try_start_batch(Flow& flow, size_t cost);
   static bool overlaps_earlier_write(const Flow& flow,
-                                     std::deque<WaitingRequest>::const_iterator waiting);
+                                     const std::deque<WaitingRequest>::const_iterator& waiting);
   // Starts waiting requests of one group, within `max_cost`. Returns their cost.
   size_t start_followers(Flow& flow, uint32_t group_index, size_t max_cost);
   void start_span(Flow& flow, std::deque<WaitingRequest>::iterator waiting, size_t cost);
