@@ -126,6 +126,12 @@ def test_guest_survives_kills_with_requests_in_flight(
             cluster.signal_process(name, signal.SIGCONT)
         cluster.start_process("gateway-0")
         wait_for_rounds(guest, 100)
+
+    def are_requests_counted() -> bool:
+        (row,) = cluster.query_json("top", "--frames", 1, "--volume", "disk")["volumes"]
+        return all(row[f"{operation}_{figure}"] > 0 for operation in ("read", "write")
+                   for figure in ("iops", "kib_per_second", "mean_us"))
+    wait_until(are_requests_counted, "top shows the guest's reads and writes")
     with pytest.raises((AssertionError, ConnectionError)):
         start_guest()
     assert "serves one process" in (cluster.directory / "logs/gateway-0.log").read_text()

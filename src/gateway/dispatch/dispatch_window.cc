@@ -97,7 +97,11 @@ void DispatchWindow::adapt_limit(const Sample& sample, Duration interval) {
   // Limited flows share one queue, so that the delay does not grow with their number. Small
   // requests yield less, or a busy database would get no more than each of a hundred copies.
   const double divisor = std::clamp(sample.flow_count, 1.0, sample.get_relative_size());
-  const double share = queued_cost_ * (is_excess() ? 1 : sample.get_path_factor()) /
+  // The small requests of a few busy volumes spread over their groups, each of which has a queue.
+  const double group_factor =
+      kGroupsPerStripe / std::max(sample.get_relative_size(), sample.flow_count);
+  const double share = queued_cost_ *
+                       std::max(is_excess() ? 1 : group_factor, sample.get_path_factor()) /
                        std::max(divisor, sample.overload_ratio);
 
   // The limit at most halves in one round, which keeps the feedback stable. It follows small

@@ -45,7 +45,7 @@ class DispatchWindow {
       return std::max(1.0, static_cast<double>(request_bytes) / get_transfer_cost(0));
     }
     // A long path has more jitter, which counts as queueing. So small requests may keep this many
-    // times as much queued, or a database would be throttled before it has a base load.
+    // times as much queued.
     double get_path_factor() const {
       return std::clamp<double>(path_latency / (250.0us * get_relative_size()), 1.0, 8.0);
     }

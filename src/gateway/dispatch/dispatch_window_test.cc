@@ -149,5 +149,26 @@ TEST_F(DispatchWindowTest, LastingOverloadLeavesOnePieceOfEachFlowInFlight) {
   EXPECT_LT(summary.max_latency, 55 * time_per_cost * int64_t{get_transfer_cost(kMaxPieceBytes)});
 }
 
+// The limit after 2 s of 8 KiB requests at 20,000 a second, each with 1 ms of jitter.
+size_t compute_limit_under_jitter(bool is_excess, Duration path_latency) {
+  DispatchWindow window(kQueuedReadCost, DispatchWindow::kBurstLimit);
+  window.record_arrival(get_transfer_cost(8 << 10), /*has_backlog=*/is_excess, Instant(1h));
+  for (Instant now(1h); now < Instant(1h + 2s); now += 50us) {
+    window.record_sample({.cost = get_transfer_cost(8 << 10),
+                          .request_bytes = 8 << 10,
+                          .latency = path_latency * 5 / 4 + 1ms,
+                          .base_latency = path_latency,
+                          .path_latency = path_latency},
+                         now);
+  }
+  return window.get_limit();
+}
+
+TEST(DispatchWindowJitterTest, JitterThrottlesOnlyAnExcessFlowOnAShortPath) {
+  EXPECT_LT(compute_limit_under_jitter(/*is_excess=*/true, 200us), kQueuedReadCost);
+  EXPECT_EQ(compute_limit_under_jitter(/*is_excess=*/false, 200us), DispatchWindow::kBurstLimit);
+  EXPECT_EQ(compute_limit_under_jitter(/*is_excess=*/true, 2ms), DispatchWindow::kBurstLimit);
+}
+
 }  // namespace
 }  // namespace steadydisk

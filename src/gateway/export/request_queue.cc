@@ -9,9 +9,9 @@
 namespace steadydisk {
 namespace {
 
-// Small writes wait for both device writes of a large one. So large writes keep at most three
-// quarters of kQueuedWriteCost queued.
-constexpr double kMinWriteFlowCount = 4.0 / 3;
+// Small writes wait for both device writes of a large one. So large writes keep at most two
+// thirds of kQueuedWriteCost queued.
+constexpr double kMinWriteFlowCount = 1.5;
 // Fixed, because the nodes' schedulers delay background reads on purpose.
 constexpr size_t kBackgroundLimit = DispatchWindow::kMaxLimit / 2;
 // The cost that may overtake for each unit of cost that is served in turn.
