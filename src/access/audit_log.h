@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/callback.h"
+#include "base/client_address.h"
 #include "base/result.h"
 #include "control/admin.pb.h"
 #include "io/peer_identity.h"
@@ -18,6 +19,9 @@ struct AuditRecord {
   std::string action;
   proto::AdminRequest request;  // Only its id, unless the event is kRequested.
   std::string error;
+  // These two are for the opening of an export on a gateway.
+  std::string export_name;
+  ClientAddress client;
 };
 
 class AuditLog {

@@ -10,6 +10,7 @@ bool is_job_request(const proto::AdminRequest& request) {
   return request.job_attempt_id() != 0 && request.retry_key().empty() &&
          (request.has_access_snapshots() || request.has_change_import() ||
           request.has_resize_volume() ||
+          (request.has_unwrap_key() && !request.unwrap_key().returns_key()) ||
           (request.has_create_volumes() && !request.create_volumes().has_origin()) ||
           request.create_snapshots().import_grant() != 0);
 }

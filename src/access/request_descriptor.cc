@@ -74,7 +74,7 @@ class DescriptorBuilder {
 };
 
 void describe_body(DescriptorBuilder builder, const proto::CreateVolumes& body) {
-  builder.allow_tenants()
+  builder.allow_tenants(!body.has_adopted_key())
       .add_subjects(Scope::kVolume, Access::kCreate, body.names())
       .add_optional_subject(Scope::kConsistencyGroup, Access::kName, body.consistency_group());
   if (body.has_origin()) {
@@ -261,10 +261,16 @@ RequestDescriptor describe_request(const Request& request) {
     case Request::kGetCatalogClock:
       builder.require_role(RequiredRole::kReadOnly).allow_tenants();
       break;
+    case Request::kUnwrapKey:
+      builder.require_role(request.unwrap_key().returns_key() ? RequiredRole::kAdmin
+                                                              : RequiredRole::kBackup);
+      break;
+    case Request::kGetKeyStatus:
     case Request::kGetStatus:
     case Request::kCheckNodeStop:
       builder.require_role(RequiredRole::kReadOnly);
       break;
+    case Request::kRotateKeys:
     case Request::kFinalizeUpgrade:
     case Request::BODY_NOT_SET:
       break;

@@ -21,6 +21,7 @@ void convert_volume(const proto::VolumeInfo& info, v1::Volume& volume) {
   volume.set_name(info.name());
   volume.set_size_bytes(info.size_bytes());
   volume.set_stripe_size_bytes(info.stripe_size_bytes());
+  volume.set_is_encrypted(info.is_encrypted());
   volume.set_state(info.state());
   volume.set_gateway(info.gateway());
   volume.set_consistency_group(info.consistency_group());

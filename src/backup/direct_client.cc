@@ -50,15 +50,21 @@ Result<> DirectClient::apply_access(const proto::AdminReply& reply) {
     context_->on_change = [this] {
       advance_timer_.start(0ns, [this] { exports_->advance_attachments(kRestartCount); });
     };
+    context_->transfers_ciphertext = true;
     exports_.emplace(*context_);
   }
   for (const proto::NodeAddress& node : access.directory().nodes()) {
     context_->pool.set_node_address(node.node_id(), node.address());
   }
   layout_ = get_layout(access.assignment());
+  key_ = access.assignment().key();
   proto::AssignmentUpdate update;
   update.set_is_full(true);
-  *update.add_volumes() = access.assignment();
+  proto::VolumeAssignment& assignment = *update.add_volumes() = access.assignment();
+  assignment.set_size_bytes(layout_.get_stored_size(assignment.size_bytes()));
+  for (proto::SnapshotExport& snapshot : *assignment.mutable_snapshots()) {
+    snapshot.set_size_bytes(layout_.get_stored_size(snapshot.size_bytes()));
+  }
   exports_->apply_update(update);
   return {};
 }

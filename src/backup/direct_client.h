@@ -27,6 +27,7 @@ struct Environment {
 
 // Opens one volume's exports in this process, with connections of its own to the nodes. A backup
 // therefore needs no attachment, and shares no socket or event loop with a guest's requests.
+// An encrypted volume's exports hold its ciphertext, and have its stored size.
 // The methods block, and must not be called from the event loop.
 class DirectClient {
  public:
@@ -38,6 +39,7 @@ class DirectClient {
   // Of the first VolumeAccess. One for another volume is refused.
   uint64_t get_volume_id() const { return volume_id_; }
   VolumeLayout get_volume_layout() const { return layout_; }
+  proto::WrappedKey get_volume_key() const { return key_; }
   uint32_t get_cluster_version() const { return cluster_version_; }
   // Sends such a request every few seconds, which also keeps the placement current. If the manager
   // refuses one, every request of the exports fails.
@@ -85,6 +87,7 @@ class DirectClient {
   Timer advance_timer_;
   uint64_t volume_id_ = 0;
   VolumeLayout layout_;
+  proto::WrappedKey key_;
   uint32_t cluster_version_ = 0;  // Of the last VolumeAccess.
   bool is_renewal_in_flight_ = false;
   // When a renewal last succeeded, or was awaited.

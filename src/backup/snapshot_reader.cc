@@ -1,5 +1,7 @@
 #include "backup/snapshot_reader.h"
 
+#include <algorithm>
+
 #include "backup/request_window.h"
 
 namespace steadydisk::backup {
@@ -35,6 +37,7 @@ Result<std::unique_ptr<SnapshotReader>> SnapshotReader::open_snapshot(
     reader->header_.created_unix_seconds = reply->snapshots(0).created_unix_seconds();
     reader->header_.cut_identity = reply->snapshots(0).cut_identity();
     reader->header_.layout = reader->client_.get_volume_layout();
+    reader->header_.wrapped_key = reader->client_.get_volume_key().ciphertext();
   }
   Result<std::unique_ptr<Volume>> handle = reader->client_.open_export(volume + "@" + snapshot);
   if (!handle) {
@@ -69,7 +72,7 @@ Result<> SnapshotReader::list_ranges(RangeVisitor visitor) {
                           result = finish_run();
                           run.begin = bytes.begin;
                         }
-                        run.end = bytes.end;
+                        run.end = std::min(bytes.end, header_.size_bytes);
                         is_data_run = is_data;
                         return result;
                       })
@@ -101,7 +104,7 @@ Result<> SnapshotReader::write_stream(StreamWriter& writer) {
 }
 
 Result<> SnapshotReader::visit_ranges(uint64_t offset, RangeVisitor visitor) {
-  return visit_changes(client_, *snapshot_, header_.base_snapshot, {offset, header_.size_bytes},
+  return visit_changes(client_, *snapshot_, header_.base_snapshot, {offset, snapshot_->get_size()},
                        [&](Interval bytes, bool is_data) {
                          return is_data || !header_.is_full() ? visitor(bytes, is_data)
                                                               : Result<>();

@@ -72,6 +72,8 @@ bool is_valid_header(const StreamHeader& header) {
          header.layout.is_valid() && is_valid_name(header.volume) &&
          is_valid_name(header.snapshot) && is_valid_name(header.identity) &&
          header.created_unix_seconds <= kMaxUnixSeconds &&
+         (header.layout.is_encrypted() ? is_valid_name(header.wrapped_key)
+                                       : header.wrapped_key.empty()) &&
          (header.cut_identity.empty() || is_valid_name(header.cut_identity)) &&
          (header.is_full()
               ? header.base_snapshot.empty()
@@ -146,7 +148,8 @@ Result<StreamHeader> StreamReader::read_header() {
         !is_valid_header(header)) {
       return make_damage_error("is not a valid header");
     }
-    size_bytes_ = header.size_bytes;
+    size_bytes_ = header.layout.get_stored_size(header.size_bytes);
+    alignment_bytes_ = header.layout.is_encrypted() ? kBlockSize : kSectorSize;
     advance_position(position_, frame.header);
     return header;
   });
@@ -162,7 +165,7 @@ Result<std::optional<StreamRecord>> StreamReader::read_record() {
       return std::nullopt;
     }
     if ((kind != kDataFrame && kind != kZeroFrame) || size == 0 ||
-        (offset | size) % kSectorSize != 0 || offset < position_.volume_offset ||
+        (offset | size) % alignment_bytes_ != 0 || offset < position_.volume_offset ||
         offset > size_bytes_ || size > size_bytes_ - offset) {
       return make_damage_error(
           fmt::format("has an invalid kind={} offset={} size={}", kind, offset, size));

@@ -13,7 +13,7 @@
 #include "base/version.h"
 #include "group/layout.h"
 
-// The backup stream, which docs/backup.md specifies. All methods block. The files stay the
+// The backup stream, which docs/export.md specifies. All methods block. The files stay the
 // caller's.
 namespace steadydisk::backup {
 
@@ -31,10 +31,12 @@ struct StreamHeader {
   std::string base_identity;
   uint64_t created_unix_seconds = 0;  // Of the snapshot. Zero exactly in a stream of version 1.
   std::string cut_identity;           // Empty if unknown.
-  VolumeLayout layout;                // The records do not depend on it.
+  VolumeLayout layout;  // If it has a key, the records are whole blocks of ciphertext.
+  std::string wrapped_key;
 
   STEADYDISK_FIELDS(size_bytes, volume, snapshot, identity, base_snapshot, base_identity)
-  STEADYDISK_FIELDS_SINCE(kSnapshotTimeVersion, created_unix_seconds, cut_identity, layout)
+  STEADYDISK_FIELDS_SINCE(kSnapshotTimeVersion, created_unix_seconds, cut_identity, layout,
+                          wrapped_key)
   bool operator==(const StreamHeader&) const = default;
   bool is_full() const { return base_identity.empty(); }
 };
@@ -104,6 +106,7 @@ class StreamReader {
 
   std::FILE* file_;
   uint64_t size_bytes_ = 0;
+  uint64_t alignment_bytes_ = 1;  // Of the records.
   StreamPosition position_;
 };
 

@@ -3,6 +3,8 @@
 #include "backup/base_comparison.h"
 #include "backup/change_walk.h"
 #include "backup/request_window.h"
+#include "backup/stream_cipher.h"
+#include "base/tenant_name.h"
 
 namespace steadydisk::backup {
 namespace {
@@ -32,6 +34,7 @@ class ImportSession {
  public:
   ImportSession(const Environment& environment, const ImportTarget& target)
       : client_(environment),
+        is_job_(environment.job_attempt_id != 0),
         volume_name_(target.volume),
         consistency_group_(target.consistency_group),
         discards_changes_(target.discards_changes) {}
@@ -41,8 +44,14 @@ class ImportSession {
       return tl::unexpected(begun.error());
     }
     const bool is_resumed = state_.is_started();
-    if (!is_resumed && !discards_changes_) {
-      if (Result<> unmodified = check_unmodified(); !unmodified) {
+    const Result<> has_keys = cipher_.load_keys(client_, header);
+    if (is_resumed && !has_keys) {
+      return make_unfinished_error(has_keys.error());
+    }
+    if (!is_resumed) {
+      if (Result<> unmodified = has_keys.and_then(
+              [&] { return discards_changes_ ? Result<>() : check_unmodified(); });
+          !unmodified) {
         // Even a volume that this session has created stays: its data is another writer's.
         const Error cause = client_.explain_error(unmodified.error());
         return make_refusal_error(
@@ -128,9 +137,16 @@ class ImportSession {
     creation.mutable_create_volumes()->set_consistency_group(consistency_group_);
     creation.mutable_create_volumes()->set_size_bytes(header.size_bytes);
     creation.mutable_create_volumes()->set_stripe_size_bytes(header.layout.stripe_size_bytes);
+    // Tenants share no key. A worker never gets a plaintext key, so it cannot encrypt.
+    if (is_job_ ||
+        (header.layout.is_encrypted() && get_tenant(header.volume) == get_tenant(volume_name_))) {
+      *creation.mutable_create_volumes()->mutable_adopted_key() = get_stream_key(header);
+    } else if (Result<> usable = check_stream_key(client_, header); !usable) {
+      return usable;
+    }
     Result<proto::AdminReply> created = client_.send_request(creation);
     if (!created && created.error().code == ErrorCode::kFailedPrecondition &&
-        header.layout != VolumeLayout{}) {
+        header.layout == VolumeLayout{kSmallStripeSize}) {
       // The cluster may be below kSmallStripeVersion.
       creation.mutable_create_volumes()->clear_stripe_size_bytes();
       created = client_.send_request(creation);
@@ -194,7 +210,11 @@ class ImportSession {
     Result<> write_result;
     Result<> read_result = source([&](const StreamRecord& record) {
       if (record.bytes.end > resumed_offset) {
-        write_result = window.write_record(*volume_, record);
+        const Result<StreamRecord> stored = cipher_.convert_record(record);
+        if (!stored) {
+          return Result<>(tl::unexpected(stored.error()));
+        }
+        write_result = window.write_record(*volume_, *stored);
         state_.set_applied_offset(std::max(resumed_offset, window.get_retired_offset()));
       }
       client_.report_progress("importing", record.bytes.end, volume_->get_size());
@@ -247,6 +267,8 @@ class ImportSession {
   }
 
   DirectClient client_;
+  bool is_job_;
+  StreamCipher cipher_;
   std::string volume_name_;
   std::string consistency_group_;
   bool discards_changes_;

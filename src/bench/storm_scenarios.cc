@@ -73,6 +73,9 @@ void add_storm_targets(Report& report, const BenchOptions& options, const Rebuil
   if (options.has_tls) {
     add_write_p99_target(report, "idle", "no_tls", 1.15);
   }
+  if (options.is_encrypted) {
+    add_write_p99_target(report, "idle", "unencrypted", 1.1);
+  }
   report.add_target("storm_to_idle_read_p99_ratio",
                     report.get_phase("storm").reads.p99 / report.get_phase("idle").reads.p99,
                     Bound::kAtMost, 1.25);
@@ -99,6 +102,11 @@ void run_storm(Report& report, const BenchOptions& options) {
     BenchOptions plaintext_options = options;
     plaintext_options.has_tls = false;
     measure_baseline(report, plaintext_options, shape, "no_tls");
+  }
+  if (options.is_encrypted && is_standard_storm) {
+    BenchOptions unencrypted_options = options;
+    unencrypted_options.is_encrypted = false;
+    measure_baseline(report, unencrypted_options, shape, "unencrypted");
   }
 
   shape.iops *= options.load_factor;

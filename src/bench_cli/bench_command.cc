@@ -143,6 +143,7 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
   } else {  // Its emulated hosts have no credentials.
     command.add_flag("--vhost-user", options.uses_vhost_user,
                      "Connect the volumes through vhost-user instead of NBD");
+    command.add_flag("--encrypt", options.is_encrypted, "Encrypt the volumes");
     command.add_flag("--tls,!--no-tls", options.has_tls,
                      "Use mutual TLS between the daemons (default: on)");
   }

@@ -51,6 +51,9 @@ const char* RecordChecker::find_invalid_field(const proto::VolumeRecord& record)
   if (!get_layout(record).is_valid()) {
     return "stripe_size_bytes";
   }
+  if (record.key().ciphertext().empty() == get_layout(record).is_encrypted()) {
+    return "key";
+  }
   if (record.target_size_bytes() > kMaxVolumeSize ||
       (record.target_size_bytes() != 0 && record.target_size_bytes() < record.size_bytes())) {
     return "target_size_bytes";

@@ -124,6 +124,9 @@ void add_cluster_commands(CLI::App& app, CommandContext& context) {
   add_size_option(up, "--capacity", options.capacity_bytes, "Of each node. Default: 2GiB");
   up.add_option("--device-profile", options.device_profile, "none (default), nvme or fiora");
   up.add_flag_callback(
+      "--encrypt", [&options] { options.is_encrypted = true; },
+      "Encrypt the volumes, with the key file DIR/wrapping.keys");
+  up.add_flag_callback(
       "--tls", [&options] { options.has_tls = true; },
       "Use mutual TLS, with credentials in DIR/tls");
 }

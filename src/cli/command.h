@@ -55,6 +55,7 @@ void add_daemon_commands(CLI::App& app, CommandContext& context);
 // The commands that move volumes between gateways: `volume migrate` and `gateway fence`.
 void add_handover_commands(CLI::App& volume_group, CLI::App& gateway_group,
                            CommandContext& context);
+void add_key_commands(CLI::App& app, CommandContext& context);
 void add_node_commands(CLI::App& group, CommandContext& context);
 // `repository` and `backup`.
 void add_repository_commands(CLI::App& app, CommandContext& context);

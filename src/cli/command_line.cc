@@ -124,6 +124,7 @@ int run_command_line(int argc, char** argv,
   add_tenant_commands(app, context);
   add_status_command(app, context);
   add_top_command(app, context);
+  add_key_commands(app, context);
   add_upgrade_commands(app, context);
   add_catalog_commands(app, context);
   add_deploy_commands(app, context);

@@ -18,6 +18,7 @@ struct DeployArguments {
   FrontendDescription frontend;
   std::string worker_host;
   FormatOptions format;
+  bool is_encrypted = false;
 };
 
 void print_setups(const CommandContext& context, const std::vector<HostSetup>& setups) {
@@ -38,7 +39,7 @@ Result<> run_init(const CommandContext& context, const DeployArguments& argument
     hosts.push_back({text.substr(0, separator),
                      separator == std::string::npos ? text : text.substr(separator + 1)});
   }
-  return create_deployment(arguments.path, hosts)
+  return create_deployment(arguments.path, hosts, arguments.is_encrypted)
       .map(std::bind_front(print_setups, std::cref(context)));
 }
 
@@ -113,6 +114,8 @@ void add_deploy_commands(CLI::App& app, CommandContext& context) {
   };
   CLI::App* init = add_command(
       app, "init", "Create the certificates and configuration of a new cluster", run_init);
+  init->add_flag("--encrypt", arguments->is_encrypted,
+                 "Encrypt the volumes, with a key file on each control host");
   CLI::App& join =
       add_command_group(app, "join", "Create the certificate and configuration of a daemon");
   CLI::App* node =

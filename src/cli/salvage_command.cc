@@ -72,7 +72,7 @@ void print_report(const SalvageReport& report) {
 }
 
 Result<SalvageReport> write_image(const ClientConfig& config, const proto::VolumeLocation& location,
-                                  const std::string& path) {
+                                  const BlockCipher* cipher, const std::string& path) {
   SalvageReport report;
   const auto run_salvager = [&](UringEventLoop& loop, Runtime runtime) {
     Instant progress_time = loop.get_time();
@@ -83,7 +83,7 @@ Result<SalvageReport> write_image(const ClientConfig& config, const proto::Volum
                    format_size(location.size_bytes()));
       }
     };
-    return salvage_volume(loop, runtime, location, path, print_progress)
+    return salvage_volume(loop, runtime, location, cipher, path, print_progress)
         .map([&](SalvageReport result) { report = std::move(result); });
   };
   return run_with_runtime(config, run_salvager).map([&] { return report; });
@@ -96,6 +96,22 @@ Result<proto::VolumeLocation> locate_volume(const CommandContext& context,
   return context.send_request(std::move(request)).map([](const proto::AdminReply& reply) {
     return reply.location();
   });
+}
+
+// Null for a volume without encryption.
+Result<std::unique_ptr<BlockCipher>> fetch_cipher(const CommandContext& context,
+                                                  const proto::WrappedKey& key) {
+  if (key.check_value() == 0) {
+    return nullptr;
+  }
+  proto::AdminRequest request;
+  *request.mutable_unwrap_key()->mutable_key() = key;
+  request.mutable_unwrap_key()->set_returns_key(true);
+  return context.send_request(std::move(request))
+      .and_then([&](const proto::AdminReply& reply) {
+        return PlaintextKey::parse_key(reply.volume_key(), key.check_value());
+      })
+      .map([](const PlaintextKey& plaintext) { return std::make_unique<BlockCipher>(plaintext); });
 }
 
 // Empty if nothing but clients' writes has changed the volume since `initial` was located.
@@ -115,7 +131,9 @@ Result<> run_salvage(const CommandContext& context, const SalvageArguments& argu
       .and_then([&](const proto::VolumeLocation& location) {
         return context.load_config()
             .and_then([&](const ClientConfig& config) {
-              return write_image(config, location, arguments.output_path);
+              return fetch_cipher(context, location.key()).and_then([&](const auto& cipher) {
+                return write_image(config, location, cipher.get(), arguments.output_path);
+              });
             })
             .map([&](SalvageReport report) {
               if (report.inexact_cause.empty()) {

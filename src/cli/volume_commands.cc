@@ -207,7 +207,10 @@ Result<> run_show(const CommandContext& context, const VolumeArguments& argument
                           (group.spare().empty() || group.is_spare_ready() ? "" : " (not ready)")});
     }
     std::vector<TableRow> details = make_limit_rows(volume.limits());
-    details.push_back({"Stripe size:", format_size(get_layout(volume).stripe_size_bytes)});
+    details.push_back(
+        {"Stripe size:",
+         format_size(volume.stripe_size_bytes() == 0 ? kExtentSize : volume.stripe_size_bytes())});
+    details.push_back({"Encrypted:", volume.is_encrypted() ? "yes" : "no"});
     for (TableRow row : {TableRow{"NBD export:", volume.nbd_export()},
                          TableRow{"vhost-user socket:", volume.vhost_user_socket()},
                          TableRow{"Migrating to:", volume.standby_gateway()},

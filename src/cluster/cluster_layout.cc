@@ -18,7 +18,7 @@ namespace steadydisk {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterManifest, version, host, first_port, node_count,
                                    nodes_per_host, rack_count, gateway_count, manager_count,
                                    worker_count, capacity_bytes, device_profile, has_tls,
-                                   node_settings, gateway_settings, manager_settings)
+                                   is_encrypted, node_settings, gateway_settings, manager_settings)
 
 namespace {
 
@@ -42,6 +42,7 @@ void visit_shape(const ClusterOptions& options, ClusterManifest& manifest, Visit
   visit("--capacity", options.capacity_bytes, manifest.capacity_bytes);
   visit("--device-profile", options.device_profile, manifest.device_profile);
   visit("--tls", options.has_tls, manifest.has_tls);
+  visit("--encrypt", options.is_encrypted, manifest.is_encrypted);
 }
 
 void merge_settings(const ClusterOptions& options, ClusterManifest& manifest) {
@@ -124,6 +125,7 @@ Result<ClusterLayout> ClusterLayout::load_layout(const std::filesystem::path& di
     json.emplace("nodes_per_host", layout.manifest_.nodes_per_host);
     json.emplace("rack_count", layout.manifest_.rack_count);
     json.emplace("worker_count", options.worker_count.value_or(is_starting ? 1 : 0));
+    json.emplace("is_encrypted", false);
     json.get_to(layout.manifest_);
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kCorruption, "cannot parse {}: {}", path.string(), error.what());

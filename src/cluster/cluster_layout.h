@@ -38,6 +38,7 @@ struct ClusterManifest {
   uint64_t capacity_bytes = uint64_t{2} << 30;
   std::string device_profile = "none";
   bool has_tls = false;
+  bool is_encrypted = false;
   SettingOverrides node_settings;
   SettingOverrides gateway_settings;
   SettingOverrides manager_settings;
@@ -71,6 +72,7 @@ class ClusterLayout {
   std::filesystem::path get_client_config_path() const { return directory_ / "client.toml"; }
   // `name` is a process's, "admin" or "ca". Empty without TLS.
   std::filesystem::path get_tls_directory(const std::string& name) const;
+  std::filesystem::path get_key_file_path() const { return directory_ / "wrapping.keys"; }
   std::filesystem::path get_data_directory(ProcessId id) const;
   std::filesystem::path get_config_path(ProcessId id) const;
   std::filesystem::path get_log_path(ProcessId id) const;

@@ -23,6 +23,7 @@ struct ClusterOptions {
   std::optional<uint64_t> capacity_bytes;     // Of each node. Default 2 GiB.
   std::optional<std::string> device_profile;  // "none" (default), "nvme" or "fiora".
   std::optional<bool> has_tls;                // Default false.
+  std::optional<bool> is_encrypted;           // Default false.
   SettingOverrides node_settings;
   SettingOverrides gateway_settings;
   SettingOverrides manager_settings;

@@ -14,6 +14,7 @@
 #include "cluster/readiness.h"
 #include "cluster/socket_probe.h"
 #include "config/units.h"
+#include "encryption/locked_key_cache.h"
 
 namespace steadydisk {
 namespace {
@@ -240,9 +241,10 @@ Result<ClusterLayout> prepare_layout(const std::filesystem::path& directory,
     return loaded;
   }
   return ClusterLayout::create_layout(directory, options).and_then([](ClusterLayout layout) {
-    return check_creation(layout).and_then([&] { return layout.save_manifest(); }).map([&] {
-      return layout;
-    });
+    return check_creation(layout)
+        .and_then([&] { return prepare_key_file(layout); })
+        .and_then([&] { return layout.save_manifest(); })
+        .map([&] { return layout; });
   });
 }
 
@@ -354,7 +356,11 @@ Result<> LocalCluster::signal_process(const std::string& name, int signal_number
 
 Result<> LocalCluster::stop_cluster() const {
   return lock_cluster(layout_->get_directory()).and_then([&](const FileDescriptor& /*lock*/) {
-    return stop_processes(*layout_, layout_->list_process_ids());
+    return stop_processes(*layout_, layout_->list_process_ids()).map([&] {
+      for (uint32_t index = 0; index < layout_->get_manifest().gateway_count; ++index) {
+        LockedKeyCache(layout_->get_data_directory({ProcessRole::kGateway, index})).retain_keys({});
+      }
+    });
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/time/clock.h>
 
+#include "encryption/provider/key_file.h"
 #include "tls/certificate_authority.h"
 
 namespace steadydisk {
@@ -28,6 +29,14 @@ Result<> prepare_credentials(const ClusterLayout& layout) {
     }
   }
   return result;
+}
+
+Result<> prepare_key_file(const ClusterLayout& layout) {
+  std::error_code ignored_error;
+  return layout.get_manifest().is_encrypted &&
+                 !std::filesystem::exists(layout.get_key_file_path(), ignored_error)
+             ? create_key_file(layout.get_key_file_path())
+             : Result<>();
 }
 
 }  // namespace steadydisk

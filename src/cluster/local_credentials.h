@@ -8,4 +8,8 @@ namespace steadydisk {
 // expired.
 Result<> prepare_credentials(const ClusterLayout& layout);
 
+// Only for a new cluster: a lost key file must not be replaced by another. It keeps an existing
+// one.
+Result<> prepare_key_file(const ClusterLayout& layout);
+
 }  // namespace steadydisk

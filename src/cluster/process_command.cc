@@ -41,6 +41,9 @@ toml::table make_daemon_config(const ClusterLayout& layout, ProcessId id) {
   if (id.role == ProcessRole::kManager) {
     table.insert("listen", layout.get_address(id));
     table.insert("etcd", layout.get_address({ProcessRole::kEtcd}));
+    if (manifest.is_encrypted) {
+      table.insert("key_file", layout.get_key_file_path().string());
+    }
     return table;
   }
   table.insert("managers", make_manager_array(layout));

@@ -38,6 +38,11 @@ std::string format_record(std::chrono::system_clock::time_point time, const Audi
     auto request = nlohmann::ordered_json::parse(text, nullptr, /*allow_exceptions=*/false);
     line["parameters"] = request.is_object() ? request[record.action] : nullptr;
   }
+  if (!record.export_name.empty()) {
+    line["parameters"] = {{"export", record.export_name},
+                          {"process_id", record.client.process_id},
+                          {"host", record.client.host}};
+  }
   if (!record.error.empty()) {
     line["error"] = record.error;
   }

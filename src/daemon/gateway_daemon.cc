@@ -8,8 +8,10 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "daemon/file_audit_log.h"
 #include "daemon/service_manager.h"
 #include "daemon/vhost_user_service.h"
+#include "encryption/locked_key_cache.h"
 #include "frontend/nbd/ledger/ledger_service.h"
 #include "frontend/nbd/server.h"
 #include "frontend/nbd/start_tls_network.h"
@@ -181,6 +183,8 @@ void GatewayDaemon::add_settings(SettingTable& table) {
   table.add_setting("nbd_listen", nbd_tcp_address, "HOST:PORT for NBD over TCP, with TLS");
   table.add_setting("vhost_user_directory", vhost_user_directory,
                     "Directory of the vhost-user sockets; default: beside the NBD socket");
+  table.add_setting("audit_log", audit_log_path,
+                    "File that records each opening of an export; default: standard error");
   table.add_setting("network_threads", network_thread_count,
                     "Threads for the node connections of a busy gateway; default: one for each 4 "
                     "CPUs, at most 2");
@@ -265,6 +269,13 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
   ledger_options.client_file = &client_file;
   LedgerService ledger(runtime, std::move(ledger_options));
   gateway.client_tracker = &ledger;
+  const auto audit_log = FileAuditLog::open_log((*process)->get_loop(), audit_log_path);
+  if (!audit_log) {
+    return tl::unexpected(audit_log.error());
+  }
+  gateway.audit_log = audit_log->get();
+  LockedKeyCache key_cache(data_directory);
+  gateway.key_cache = &key_cache;
   VhostUserService vhost_user;
   if (!successor) {
     vhost_user.acquire_directory(vhost_user_directory, find_bound_path(nbd_socket));

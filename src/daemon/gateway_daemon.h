@@ -12,6 +12,7 @@ uint64_t get_default_network_thread_count();
 struct GatewayDaemon {
   DaemonConfig daemon;
   std::filesystem::path data_directory;
+  std::filesystem::path audit_log_path;
   std::filesystem::path nbd_socket;
   std::string nbd_tcp_address;
   std::filesystem::path vhost_user_directory;

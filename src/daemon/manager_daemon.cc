@@ -29,6 +29,7 @@ void ManagerDaemon::add_settings(SettingTable& table) {
                     "Time after which a lagging copy on a live node is replaced");
   table.add_setting("request_timeout", manager.request_timeout,
                     "Time without progress after which an administrative request fails");
+  keys.add_settings(table);
   daemon.add_settings(table);
 }
 
@@ -53,6 +54,11 @@ Result<> ManagerDaemon::run_daemon() {
   if (!audit_log) {
     return tl::unexpected(audit_log.error());
   }
+  const auto key_service = KeyService::start_service((*process)->get_loop(), keys);
+  if (!key_service) {
+    return tl::unexpected(key_service.error());
+  }
+  manager.key_provider = *key_service ? &(*key_service)->get_provider() : nullptr;
   manager.audit_log = audit_log->get();
   manager.ticket_keys = security->ticket_keys;
   spdlog::info("starting manager {} on {}", manager.name, manager.listen_address);

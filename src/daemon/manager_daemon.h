@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/daemon_process.h"
+#include "daemon/key_service.h"
 #include "etcd/etcd_store.h"
 #include "manager/server/manager_options.h"
 
@@ -12,6 +13,7 @@ struct ManagerDaemon {
   std::filesystem::path audit_log_path;
   EtcdOptions etcd;
   ManagerOptions manager{.name = get_hostname(), .location = describe_process_location()};
+  KeyProviderConfig keys;
 
   void add_settings(SettingTable& table);
   // Returns after SIGTERM or a fatal error.

@@ -1,1 +1,1 @@
-add_component(deploy DEPENDS steadydisk_sched steadydisk_store steadydisk_tls)
+add_component(deploy DEPENDS steadydisk_key_provider steadydisk_sched steadydisk_store steadydisk_tls)

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "config/client_config.h"
+#include "encryption/provider/key_file.h"
 #include "posix/files.h"
 #include "tls/certificate_signer.h"
 #include "tls/credential.h"
@@ -27,6 +28,7 @@ constexpr uint16_t kApiPort = 7301;
 constexpr uint16_t kEtcdClientPort = 7379;
 constexpr uint16_t kEtcdPeerPort = 7380;
 constexpr uint16_t kNbdPort = 10809;
+constexpr const char* kKeyFile = "keys/wrapping.keys";
 
 // These names become file names, systemd instance names and certificate names.
 Result<> check_name(std::string_view kind, const std::string& name) {
@@ -135,17 +137,35 @@ Result<> check_control_hosts(const std::vector<ControlHost>& hosts) {
   return {};
 }
 
+// Every manager gets a copy of the first one's file.
+Result<> write_key_file(const fs::path& path, const fs::path& first_path) {
+  return create_private_directory(path.parent_path()).and_then([&] {
+    return path == first_path ? create_key_file(path)
+                              : read_file(first_path).and_then([&](const std::string& text) {
+                                  return replace_file(path, text);
+                                });
+  });
+}
+
 Result<HostSetup> write_control_host(const fs::path& directory, const ControlHost& member,
                                      const std::vector<ControlHost>& members,
-                                     const std::string& token) {
+                                     const std::string& token, bool is_encrypted) {
   HostSetup setup{
       member.host, directory / "hosts" / member.host, {"steadydisk-etcd", "steadydisk-manager"}};
+  toml::table config{{"name", member.host},
+                     {"listen", format_address(member.address, kManagerPort)},
+                     {"etcd", list_addresses(members, kEtcdClientPort)},
+                     {"audit_log", "/var/log/steadydisk/audit.log"}};
+  if (is_encrypted) {
+    config.insert("key_file", kKeyFile);
+  }
   return write_daemon(directory, member.host, "manager",
-                      {PeerRole::kManager, member.host, {member.address}},
-                      toml::table{{"name", member.host},
-                                  {"listen", format_address(member.address, kManagerPort)},
-                                  {"etcd", list_addresses(members, kEtcdClientPort)},
-                                  {"audit_log", "/var/log/steadydisk/audit.log"}})
+                      {PeerRole::kManager, member.host, {member.address}}, config)
+      .and_then([&] {
+        return is_encrypted ? write_key_file(setup.directory / kKeyFile,
+                                             directory / "hosts" / members.front().host / kKeyFile)
+                            : Result<>();
+      })
       .and_then([&] {
         return tls::issue_credential(directory / "ca",
                                      {PeerRole::kEtcd, member.host, {member.address}},
@@ -290,7 +310,8 @@ Result<> update_host_node_count(const fs::path& host_directory) {
 }  // namespace
 
 Result<std::vector<HostSetup>> create_deployment(const fs::path& directory,
-                                                 const std::vector<ControlHost>& control_hosts) {
+                                                 const std::vector<ControlHost>& control_hosts,
+                                                 bool is_encrypted) {
   if (std::error_code error; !fs::is_empty(directory, error) && !error) {
     return make_error(ErrorCode::kAlreadyExists, "{} exists and is not an empty directory",
                       directory.string());
@@ -311,9 +332,11 @@ Result<std::vector<HostSetup>> create_deployment(const fs::path& directory,
   const std::string token = "steadydisk-" + tls::draw_secret().substr(0, 16);
   std::vector<HostSetup> setups;
   for (const ControlHost& member : control_hosts) {
-    result =
-        result.and_then([&] { return write_control_host(directory, member, control_hosts, token); })
-            .map([&](const HostSetup& setup) { setups.push_back(setup); });
+    result = result
+                 .and_then([&] {
+                   return write_control_host(directory, member, control_hosts, token, is_encrypted);
+                 })
+                 .map([&](const HostSetup& setup) { setups.push_back(setup); });
   }
   return result.map([&] { return setups; });
 }

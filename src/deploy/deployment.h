@@ -48,7 +48,8 @@ struct HostSetup {
 
 // Each control host runs one etcd member and one manager. Fails if `directory` holds anything.
 Result<std::vector<HostSetup>> create_deployment(const std::filesystem::path& directory,
-                                                 const std::vector<ControlHost>& control_hosts);
+                                                 const std::vector<ControlHost>& control_hosts,
+                                                 bool is_encrypted = false);
 
 // These fail if the deployment has that name already.
 // `nodes` are on one host. Each node of that host, also an earlier one, gets its host_node_count.

@@ -4,6 +4,8 @@
 #include <optional>
 #include <utility>
 
+#include "access/audit_log.h"
+#include "base/export_token.h"
 #include "gateway/control/gateway_controller.h"
 #include "gateway/export/attachment_publisher.h"
 
@@ -41,6 +43,19 @@ class ManagedGateway final : public Gateway {
     return controller_ ? controller_->get_exports().open_volume(name)
                        : make_error(ErrorCode::kNotFound,
                                     "cannot open {}: no manager has answered yet", name);
+  }
+  void record_open(const char* action, const std::string& name, const ClientAddress& client,
+                   const PeerIdentity* peer) override {
+    // A guest that reconnects must not wait for the disk of the log.
+    if (options_.audit_log != nullptr) {
+      options_.audit_log->append_record(
+          {.event = AuditRecord::Event::kSucceeded,
+           .peer = peer != nullptr ? std::optional(*peer) : std::nullopt,
+           .action = action,
+           .export_name = std::string(get_plain_name(name)),
+           .client = client},
+          [](const Result<>&) {});
+    }
   }
   std::shared_ptr<void> subscribe_to_attachments(AttachmentHandler on_change) override {
     return attachment_publisher_.add_subscriber(std::move(on_change));

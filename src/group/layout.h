@@ -17,6 +17,7 @@ inline constexpr uint64_t kExtentRowSize = kGroupsPerStripe * kExtentSize;
 inline constexpr uint32_t kSmallStripeSize = 64 << 10;
 // Below this cluster version, the only stripe size is kExtentSize.
 inline constexpr FormatVersion kSmallStripeVersion = 4;
+inline constexpr FormatVersion kEncryptionVersion = 4;
 
 struct BlockLocation {
   uint32_t group_index = 0;  // Into the volume's list of groups.
@@ -30,9 +31,16 @@ struct BlockLocation {
 // kExtentSize of the volume, so that offsets with a large alignment do not all share one group.
 struct VolumeLayout {
   uint32_t stripe_size_bytes = kExtentSize;
+  uint64_t key_check_value = 0;  // Of the key that encrypts the blocks. Zero for none.
 
-  STEADYDISK_FIELDS(stripe_size_bytes)
+  STEADYDISK_FIELDS(stripe_size_bytes, key_check_value)
   bool operator==(const VolumeLayout&) const = default;
+
+  constexpr bool is_encrypted() const { return key_check_value != 0; }
+  // The bytes that a transfer of a volume of `size_bytes` covers. Ciphertext has only whole blocks.
+  constexpr uint64_t get_stored_size(uint64_t size_bytes) const {
+    return is_encrypted() ? (size_bytes + kBlockSize - 1) / kBlockSize * kBlockSize : size_bytes;
+  }
 
   constexpr bool is_valid() const {
     return stripe_size_bytes == kSmallStripeSize || stripe_size_bytes == kExtentSize;
@@ -97,13 +105,26 @@ struct VolumeLayout {
 // `message` is a Protobuf message. It omits a stripe size of kExtentSize, as release 0.2.1 does.
 template <typename Message>
 VolumeLayout get_layout(const Message& message) {
-  return message.stripe_size_bytes() == 0 ? VolumeLayout{}
-                                          : VolumeLayout{message.stripe_size_bytes()};
+  return {message.stripe_size_bytes() == 0 ? uint32_t{kExtentSize} : message.stripe_size_bytes(),
+          message.key().check_value()};
 }
 
 template <typename Message>
 void set_layout(Message& message, VolumeLayout layout) {
-  message.set_stripe_size_bytes(layout == VolumeLayout{} ? 0 : layout.stripe_size_bytes);
+  message.set_stripe_size_bytes(layout.stripe_size_bytes == kExtentSize ? 0
+                                                                        : layout.stripe_size_bytes);
+  if (layout.is_encrypted()) {
+    message.mutable_key()->set_check_value(layout.key_check_value);
+  }
+}
+
+// Between Protobuf messages. It includes the wrapped key.
+template <typename Source, typename Destination>
+void copy_layout(const Source& source, Destination& destination) {
+  destination.set_stripe_size_bytes(source.stripe_size_bytes());
+  if (source.has_key()) {
+    *destination.mutable_key() = source.key();
+  }
 }
 
 }  // namespace steadydisk

@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "base/interval_set.h"
 #include "group/block_version.h"
@@ -52,10 +53,11 @@ struct ReplicaLabel {
   uint64_t origin_volume_id = 0;
   SnapshotEpoch origin_snapshot_epoch = 0;
   VolumeLayout layout;
+  std::string wrapped_key;
 
   STEADYDISK_FIELDS(volume_id, group_index, volume_size_bytes, origin_volume_id,
                     origin_snapshot_epoch)
-  STEADYDISK_FIELDS_SINCE(kSmallStripeVersion, layout)
+  STEADYDISK_FIELDS_SINCE(kSmallStripeVersion, layout, wrapped_key)
 };
 
 // A member's own durable state, which is not replicated.

@@ -49,6 +49,9 @@ void describe_replica(const StoredReplica& stored, proto::ReplicaInventory& repl
   replica.mutable_label()->set_group_index(label.group_index);
   replica.mutable_label()->set_volume_size_bytes(label.volume_size_bytes);
   set_layout(*replica.mutable_label(), label.layout);
+  if (label.layout.is_encrypted()) {
+    replica.mutable_label()->mutable_key()->set_ciphertext(label.wrapped_key);
+  }
   replica.mutable_label()->set_origin_volume_id(label.origin_volume_id);
   replica.mutable_label()->set_origin_snapshot_epoch(label.origin_snapshot_epoch);
   if (stored.get_metadata().is_spare) {

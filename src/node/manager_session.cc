@@ -101,7 +101,8 @@ GroupState make_group_state(const proto::CreateReplica& creation) {
 
 ReplicaLabel make_label(const proto::ReplicaLabel& label) {
   return {label.volume_id(),        label.group_index(),           label.volume_size_bytes(),
-          label.origin_volume_id(), label.origin_snapshot_epoch(), get_layout(label)};
+          label.origin_volume_id(), label.origin_snapshot_epoch(), get_layout(label),
+          label.key().ciphertext()};
 }
 
 OriginLocation make_origin_location(const proto::OriginNotice& notice) {

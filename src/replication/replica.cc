@@ -149,8 +149,11 @@ void Replica::handle_message(ChannelId channel, CommitRequest&& request) {
   const auto* fence = std::get_if<Fence>(&request.operation);
   if (const VolumeLayout layout = context_.get_metadata().label.layout;
       fence != nullptr && fence->session_id != 0 && fence->layout != layout) {
-    spdlog::error("refusing a fence with stripe_size_bytes={}: group_id={} has {}",
-                  fence->layout.stripe_size_bytes, context_.group_id, layout.stripe_size_bytes);
+    spdlog::error(
+        "refusing a fence with stripe_size_bytes={} key_check_value={:x}: group_id={} has {} and "
+        "{:x}",
+        fence->layout.stripe_size_bytes, fence->layout.key_check_value, context_.group_id,
+        layout.stripe_size_bytes, layout.key_check_value);
     context_.reject_request(channel, request.header.request_id, Reason::kInvalid);
   } else if (is_valid_operation(request.operation) && (mutation == nullptr || !mutation->doubt)) {
     if (mutation != nullptr && tail_restorer_) {

@@ -112,7 +112,8 @@ TEST_P(StoredBackupTest, RestoresFullSizePacksFromACopiedRepository) {
   request.max_pack_entry_count = kMaxPackEntryCount;
   request.header.snapshot.size_bytes -= 512;
   request.header.snapshot.layout = {kSmallStripeSize};
-  request.header.snapshot.key = {std::string("\0\xff", 2), "check"};
+  request.header.snapshot.wrapped_key = "file:1:AAAA";
+  request.header.snapshot.layout.key_check_value = 7;
   MemoryStore original;
   EXPECT_THAT(list_packs(get_value(write_image(original, request, {}, image))), SizeIs(2));
   for (const auto& [key, contents] : original.objects) {
@@ -183,7 +184,8 @@ TEST(BackupTest, RefusesAWrongBaseAndAReusedJobNumber) {
   EXPECT_TRUE(is_error(write(make_request({"..", 3}, 0, 2)), ErrorCode::kInvalidArgument, "id="));
   EXPECT_TRUE(is_error(write(make_request({"a", 3}, 2, 1)), kMismatch, "size_bytes"));
   BackupRequest request = make_request({"a", 3}, 2, 2);
-  request.header.snapshot.key = {"wrapped", "check"};
+  request.header.snapshot.wrapped_key = "wrapped";
+  request.header.snapshot.layout.key_check_value = 7;
   EXPECT_TRUE(is_error(write(request), kMismatch, "volume key"));
   request.header.base_identity = "other";
   EXPECT_TRUE(is_error(write(request), kMismatch, "identity=2"));

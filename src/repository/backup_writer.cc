@@ -44,7 +44,7 @@ Result<std::vector<Layer>> read_base_layers(const Lineage& lineage, const Backup
     return make_error(ErrorCode::kFailedPrecondition, "base={} has identity={}, expected {}",
                       base_id, base_snapshot.identity, request.header.base_identity);
   }
-  if (base_snapshot.key.check_value != snapshot.key.check_value) {
+  if (base_snapshot.layout.key_check_value != snapshot.layout.key_check_value) {
     return make_error(ErrorCode::kFailedPrecondition, "base={} has a different volume key",
                       base_id);
   }

@@ -39,11 +39,12 @@ uint64_t VolumeEvidence::get_exported_size() const {
   return size_bytes;
 }
 
-uint32_t VolumeEvidence::get_stripe_size() const {
-  if (replicas.empty()) {
-    return assignments.empty() ? 0 : assignments.begin()->second->stripe_size_bytes();
+void VolumeEvidence::recover_layout(proto::VolumeRecord& volume) const {
+  if (!replicas.empty()) {
+    copy_layout(replicas.front()->label(), volume);
+  } else if (!assignments.empty()) {
+    copy_layout(*assignments.begin()->second, volume);
   }
-  return replicas.front()->label().stripe_size_bytes();
 }
 
 const proto::GroupPlacement* VolumeEvidence::find_placement(uint32_t index) const {

@@ -35,8 +35,8 @@ struct VolumeEvidence {
 
   // The largest that a gateway exports, or zero.
   uint64_t get_exported_size() const;
-  // For VolumeRecord.stripe_size_bytes. Every replica and assignment has the same.
-  uint32_t get_stripe_size() const;
+  // Every replica and assignment has the same stripe size and key.
+  void recover_layout(proto::VolumeRecord& volume) const;
   // Null unless a gateway has reported the group. One of release 0.2.0 reports none.
   const proto::GroupPlacement* find_placement(uint32_t index) const;
 };

@@ -445,7 +445,7 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
                   FormatVersion cluster_version) {
   proto::VolumeRecord& volume = records.volume;
   if (volume.name().empty()) {
-    volume.set_stripe_size_bytes(evidence.get_stripe_size());
+    evidence.recover_layout(volume);
   }
   if (have_pending_groups_served(records, evidence)) {
     presume_groups_ready(records);

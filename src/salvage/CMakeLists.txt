@@ -1,1 +1,2 @@
-add_component(salvage DEPENDS steadydisk_client steadydisk_control steadydisk_uring)
+add_component(salvage DEPENDS steadydisk_client steadydisk_control steadydisk_encryption
+                              steadydisk_uring)

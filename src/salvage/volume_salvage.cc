@@ -14,8 +14,9 @@ namespace {
 class VolumeSalvager {
  public:
   VolumeSalvager(UringEventLoop& loop, Runtime runtime, const proto::VolumeLocation& location,
-                 const FileDescriptor& file, std::string path)
+                 const BlockCipher* cipher, const FileDescriptor& file, std::string path)
       : location_(location),
+        cipher_(cipher),
         file_(file),
         path_(std::move(path)),
         pool_(runtime, location.cluster_id()),
@@ -115,7 +116,10 @@ class VolumeSalvager {
   Result<> write_blocks(uint32_t group_index, Interval blocks, const Buffer& data) const {
     size_t data_offset = 0;
     for (const auto [begin, end] : list_volume_ranges(group_index, blocks)) {
-      if (Result<> written = write_data(begin, data.get_slice(data_offset, end - begin));
+      const Buffer stored = data.get_slice(data_offset, end - begin);
+      if (Result<> written = write_data(
+              begin,
+              cipher_ != nullptr ? cipher_->decrypt_blocks(begin / kBlockSize, stored) : stored);
           !written) {
         return written;
       }
@@ -135,6 +139,7 @@ class VolumeSalvager {
 
   const proto::VolumeLocation& location_;
   VolumeLayout layout_ = get_layout(location_);
+  const BlockCipher* cipher_;
   const FileDescriptor& file_;
   std::string path_;
   NodePool pool_;
@@ -146,14 +151,15 @@ class VolumeSalvager {
 }  // namespace
 
 Result<SalvageReport> salvage_volume(UringEventLoop& loop, Runtime runtime,
-                                     const proto::VolumeLocation& location, const std::string& path,
+                                     const proto::VolumeLocation& location,
+                                     const BlockCipher* cipher, const std::string& path,
                                      Callback<uint64_t> on_progress) {
   const Result<PartialFile> file = PartialFile::open_file(path, /*keeps_contents=*/false);
   if (!file) {
     return tl::unexpected(file.error());
   }
   const FileDescriptor& descriptor = file->get_descriptor();
-  VolumeSalvager salvager(loop, runtime, location, descriptor, file->get_partial_path());
+  VolumeSalvager salvager(loop, runtime, location, cipher, descriptor, file->get_partial_path());
   Result<> result;
   if (ftruncate(descriptor.get(), static_cast<off_t>(location.size_bytes())) != 0) {
     result = make_system_error(errno, "resize", file->get_partial_path());

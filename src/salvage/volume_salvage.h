@@ -5,6 +5,7 @@
 
 #include "base/interval_set.h"
 #include "control/admin.pb.h"
+#include "encryption/block_cipher.h"
 #include "io/runtime.h"
 #include "uring/uring_event_loop.h"
 
@@ -34,8 +35,10 @@ struct SalvageReport {
 
 // Copies a volume into the new, sparse file `path` from whichever members answer. It needs no
 // quorum, and changes nothing in the cluster. After a failure `path` does not exist. Blocks.
+// `cipher` is null unless the volume is encrypted. The file is plaintext.
 Result<SalvageReport> salvage_volume(UringEventLoop& loop, Runtime runtime,
-                                     const proto::VolumeLocation& location, const std::string& path,
+                                     const proto::VolumeLocation& location,
+                                     const BlockCipher* cipher, const std::string& path,
                                      Callback<uint64_t> on_progress);
 
 }  // namespace steadydisk

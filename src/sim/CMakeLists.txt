@@ -13,6 +13,7 @@ if(BUILD_TESTING)
     set(seed_count 40)
   endif()
   add_test(NAME simulator_seeds COMMAND steadydisk_simulator --seed-count ${seed_count})
+  add_test(NAME simulator_encryption COMMAND steadydisk_simulator --feature encryption --seed-count 8)
   add_test(NAME simulator_catalog_restores
            COMMAND steadydisk_simulator --feature catalog_restores --seed-count ${seed_count})
   # Separate executions differ in addresses and in the iteration order of hash containers.

@@ -7,12 +7,15 @@
 #include <string>
 #include <vector>
 
+#include "base/client_address.h"
 #include "volume/block_device.h"
 #include "volume/change_source.h"
 #include "volume/export_lease.h"
 
 // The interface between the gateway and its front ends, such as NBD.
 namespace steadydisk {
+
+struct PeerIdentity;
 
 // One client connection's handle on a volume or snapshot.
 class Volume : public BlockDevice, public ChangeSource, public ExportLease {};
@@ -33,6 +36,9 @@ class VolumeDirectory {
   virtual std::vector<std::string> list_names() const = 0;
   // `name` may have a token. Fails with kNotFound. The handle must not outlive the directory.
   virtual Result<std::unique_ptr<Volume>> open_volume(const std::string& name) = 0;
+  // For the audit log. A front end calls it for each client that it admits. `peer` may be null.
+  virtual void record_open(const char* /*action*/, const std::string& /*name*/,
+                           const ClientAddress& /*client*/, const PeerIdentity* /*peer*/) {}
   // Reports the present attachments, standbys included, and then each change, until the result is
   // destroyed. `on_change` runs from the event loop, so a later change may have happened already.
   virtual std::shared_ptr<void> subscribe_to_attachments(AttachmentHandler on_change) = 0;

@@ -24,7 +24,7 @@ void fill_info(const repository::BackupHeader& header, proto::BackupInfo& info) 
   info.set_cut_identity(snapshot.cut_identity);
   info.set_group_volume_count(snapshot.group_volume_count);
   info.set_is_incremental(!header.base_identity.empty());
-  info.set_is_encrypted(!snapshot.key.check_value.empty());
+  info.set_is_encrypted(snapshot.layout.is_encrypted());
   info.set_locked_until_unix_seconds(static_cast<int64_t>(header.retain_until_unix_seconds));
 }
 

@@ -50,7 +50,9 @@ Result<> import_backup(Attempt& attempt, const backup::Environment& environment,
     const auto visit_run = [&](const repository::BlockRun& run) {
       data_bytes += run.data.size();
       return attempt.report_progress(0, 1, run.blocks.end, snapshot.get_block_count())
-          .and_then([&] { return visitor(convert_run(run, snapshot.size_bytes)); });
+          .and_then([&] {
+            return visitor(convert_run(run, snapshot.layout.get_stored_size(snapshot.size_bytes)));
+          });
     };
     return repository::consume_runs(*reader.read_contents({0, snapshot.get_block_count()}),
                                     visit_run)

@@ -95,10 +95,11 @@ class MemberUpdate {
     // An unrelated base may have data wherever the target has none.
     const bool clears_gaps = plan_.base && plan_.job_numbers.empty();
     const uint64_t block_count = (header_.size_bytes + kBlockSize - 1) / kBlockSize;
+    const uint64_t stored_bytes = header_.layout.get_stored_size(header_.size_bytes);
     uint64_t next_block = 0;
     const auto visit_gap = [&](uint64_t end_block) {
       return clears_gaps && next_block < end_block
-                 ? visitor(convert_run({{next_block, end_block}}, header_.size_bytes))
+                 ? visitor(convert_run({{next_block, end_block}}, stored_bytes))
                  : Result<>();
     };
     const auto visit_run = [&](const repository::BlockRun& run) {
@@ -108,7 +109,7 @@ class MemberUpdate {
           .and_then([&] { return visit_gap(run.blocks.begin); })
           .and_then([&] {
             next_block = run.blocks.end;
-            return visitor(convert_run(run, header_.size_bytes));
+            return visitor(convert_run(run, stored_bytes));
           });
     };
     return repository::consume_runs(reader, visit_run).and_then([&] {

@@ -15,7 +15,8 @@ repository::SnapshotDescription describe_snapshot(const backup::StreamHeader& he
           .cut_identity = header.cut_identity,
           .created_unix_seconds = header.created_unix_seconds,
           .size_bytes = header.size_bytes,
-          .layout = header.layout};
+          .layout = header.layout,
+          .wrapped_key = header.wrapped_key};
 }
 
 backup::StreamHeader make_stream_header(const repository::SnapshotDescription& snapshot) {
@@ -25,7 +26,8 @@ backup::StreamHeader make_stream_header(const repository::SnapshotDescription& s
           .identity = snapshot.identity,
           .created_unix_seconds = snapshot.created_unix_seconds,
           .cut_identity = snapshot.cut_identity,
-          .layout = snapshot.layout};
+          .layout = snapshot.layout,
+          .wrapped_key = snapshot.wrapped_key};
 }
 
 Result<> convert_record(const backup::StreamRecord& record, repository::RunConsumer consumer) {

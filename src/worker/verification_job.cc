@@ -3,10 +3,13 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
+#include "backup/stream_cipher.h"
 #include "control/job_description.h"
 #include "worker/attempt.h"
 #include "worker/backup_selection.h"
+#include "worker/stream_conversion.h"
 
 namespace steadydisk::worker {
 namespace {
@@ -19,6 +22,26 @@ Result<> read_backup(Attempt& attempt, const repository::BackupHeader& header, s
   };
   return repository::verify_backup(attempt.store, header.id, report_run)
       .map([&](uint64_t data_block_count) { attempt.add_backup(data_block_count * kBlockSize); });
+}
+
+// A failure does not mark a backup as damaged, since the provider may be at fault.
+Result<> check_keys(Attempt& attempt, const std::vector<repository::BackupHeader>& backups) {
+  return attempt.access_cluster([&](const backup::Environment& environment) -> Result<> {
+    backup::DirectClient client(environment);
+    std::set<std::string> checked_keys;
+    for (const repository::BackupHeader& header : backups) {
+      if (!checked_keys.insert(header.snapshot.wrapped_key).second) {
+        continue;
+      }
+      if (const Result<> usable =
+              backup::check_stream_key(client, make_stream_header(header.snapshot));
+          !usable) {
+        return make_error(usable.error().code, "cannot unwrap the key of backup {}: {}",
+                          repository::format_job_id(header.id), usable.error().message);
+      }
+    }
+    return {};
+  });
 }
 
 }  // namespace
@@ -74,7 +97,7 @@ Result<> run_verification(Attempt& attempt) {
   if (attempt.result.totals().backup_count() == 0 && !is_sharded(job.selection())) {
     return tl::unexpected(explain_empty_listing(*listing, job.selection()));
   }
-  return {};
+  return check_keys(attempt, listing->backups);
 }
 
 }  // namespace steadydisk::worker

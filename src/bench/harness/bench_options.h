@@ -24,6 +24,7 @@ struct BenchOptions {
   std::map<std::string, std::string> peer_drivers;  // By peer name, in the speed scenario.
   double load_factor = 1;  // Multiplies the request rate, in the storm scenario.
   bool has_tls = true;
+  bool is_encrypted = false;
   bool uses_vhost_user = false;  // Snapshots always use NBD.
   // Whether to run the separate clusters that some targets compare with.
   bool has_baselines = true;

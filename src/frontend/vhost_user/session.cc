@@ -60,6 +60,7 @@ void Session::start_silence_timer() {
 Result<> Session::open_export(const std::string& name) {
   auto handle = context_.directory.open_volume(name);
   return handle.and_then([](const auto& opened) { return opened->admit_client(); }).map([&] {
+    context_.directory.record_open("open_vhost_user", name, process_, /*peer=*/nullptr);
     use_export(std::move(*handle));
   });
 }

@@ -34,6 +34,7 @@ GatewayController::GatewayController(Environment environment, ClusterId cluster_
   context_.on_change = [this] { schedule_advance(); };
   exports_.get_users().on_change = lifetime_.bind([this] { state_file_.mark_changed(); });
   context_.checks_snapshot_names = true;
+  exports_.get_keys().set_cache(environment_.options.key_cache);
   version_subscription_ =
       runtime_.versions.subscribe_to_rise([this] { state_file_.mark_changed(); });
   state_file_.mark_changed();
@@ -110,6 +111,8 @@ void GatewayController::handle_message(const proto::FromManager& message) {
     update_directory(message.directory_update().nodes());
   } else if (message.has_assignment_update()) {
     apply_update(message.assignment_update());
+  } else if (message.has_key_delivery()) {
+    exports_.accept_key(message.key_delivery());
   } else if (message.has_release_request()) {
     release_requests_[message.release_request().volume_id()] = message.release_request();
     schedule_advance();
@@ -188,6 +191,10 @@ void GatewayController::advance_state() {
   std::erase_if(release_requests_,
                 [this](const auto& entry) { return answer_release_request(entry.second); });
   state_file_.advance_saves();
+  if (const uint64_t revision = state_file_.get_received_revision();
+      revision != 0 && revision == state_file_.get_applied_revision()) {
+    exports_.get_keys().erase_unused_keys();
+  }
   heartbeats_.refresh_alarms();
   if (!is_suspended_) {
     clients_.advance_saves();

@@ -7,7 +7,9 @@
 
 namespace steadydisk {
 
+class AuditLog;
 class ClientTracker;
+class KeyCache;
 
 struct GatewayOptions {
   std::string name;
@@ -18,6 +20,8 @@ struct GatewayOptions {
   std::string socket_path;
   std::string vhost_user_directory;  // For `volume show`. Empty if there are no such sockets.
   ClientTracker* client_tracker = nullptr;  // Optional. It must outlive the gateway.
+  AuditLog* audit_log = nullptr;            // Optional. It must outlive the gateway.
+  KeyCache* key_cache = nullptr;            // Optional. It must outlive the gateway.
   std::function<bool(uint32_t process_id)> is_process_running = [](uint32_t) { return true; };
   uint64_t predecessor_session_id = 0;  // Nonzero for the successor of a reload.
 };

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "control/control.pb.h"
+#include "encryption/block_cipher.h"
 #include "gateway/group/gateway_context.h"
 #include "io/state_file.h"
 
@@ -61,6 +62,7 @@ struct Assignment {
 
   proto::VolumeAssignment header;  // Without groups, origin_groups and access_tickets.
   std::shared_ptr<const std::string> encoded_header;  // For the state file.
+  std::shared_ptr<const BlockCipher> cipher;  // Null without encryption, or until the key arrives.
   PlacementList groups;
   std::optional<PlacementList> origin_groups;  // Until a clone's copy has ended.
 };

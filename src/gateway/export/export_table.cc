@@ -60,6 +60,7 @@ bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
     }
     starting_volume_ids_.erase(volume_id);
     promoted_volume_ids_.erase(volume_id);
+    keys_.remove_volume(volume_id);
   }
   for (const proto::VolumeAssignment& received : update.volumes()) {
     has_header_changed |= assign_volume(received);
@@ -71,6 +72,15 @@ bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
     context_.name_checks.extract(context_.name_checks.begin()).mapped()();
   }
   return has_header_changed;
+}
+
+void ExportTable::accept_key(const proto::KeyDelivery& delivery) {
+  if (auto cipher = keys_.accept_delivery(delivery)) {
+    const Entry& entry = entries_.at(delivery.volume_id());
+    entry.assignment->cipher = std::move(cipher);
+    entry.visit_sessions([](VolumeSession& session) { session.get_groups().update_clients(); });
+    context_.on_change();
+  }
 }
 
 void ExportTable::set_group(Entry& entry, bool is_origin, size_t index,
@@ -106,6 +116,7 @@ bool ExportTable::assign_volume(const proto::VolumeAssignment& received) {
     return false;
   }
   entry.refused_grant.reset();
+  entry.assignment->cipher = keys_.add_volume(received);
   update_sessions(received.volume_id(), entry);
   entry.is_released &= received.is_release_pending() && entry.session != nullptr;
   if (received.grant() != 0) {
@@ -514,6 +525,7 @@ void ExportTable::describe_attachments(proto::GatewayHeartbeat& heartbeat) const
     handover.set_volume_id(volume_id);
     handover.set_grant(entries_.at(volume_id).handover_grant);
   }
+  keys_.request_missing_keys(heartbeat);
   plain_names_.report_clean_marks(heartbeat);
   const GatewayContext::OpenSnapshots snapshots = list_open_snapshots();
   for (auto open = snapshots.begin(); open != snapshots.end();
@@ -528,6 +540,9 @@ proto::GatewayHeartbeat ExportTable::detect_faults() {
   proto::GatewayHeartbeat report;
   for (const auto& [volume_id, entry] : entries_) {
     auto found = entry.session ? entry.session->detect_fault(report) : std::nullopt;
+    if (std::string cause = keys_.describe_missing_key(volume_id); found && !cause.empty()) {
+      found->cause = std::move(cause);
+    }
     if (entry.refused_grant) {
       found = {unavailability::kExportMissing, "the assignment is invalid"};
     }
@@ -539,6 +554,7 @@ proto::GatewayHeartbeat ExportTable::detect_faults() {
       fault.set_cause(found->cause);
     }
   }
+  keys_.add_alarms(report);
   clients_.add_alarms(report);
   return report;
 }

@@ -10,6 +10,7 @@
 #include "discovery/group_search.h"
 #include "gateway/export/client_tracker.h"
 #include "gateway/export/export_handle.h"
+#include "gateway/export/key_table.h"
 #include "reload/participants.h"
 
 namespace steadydisk {
@@ -34,6 +35,9 @@ class ExportTable {
   const proto::ExportMarks& get_marks() const { return plain_names_.get_marks(); }
   PlainNameTable& get_plain_names() { return plain_names_; }
   ExportUsers& get_users() { return users_; }
+
+  KeyTable& get_keys() { return keys_; }
+  void accept_key(const proto::KeyDelivery& delivery);
 
   // Returns false if only groups have changed.
   bool apply_update(const proto::AssignmentUpdate& update);
@@ -131,6 +135,7 @@ class ExportTable {
   ClientTracker& clients_;
   PlainNameTable plain_names_{context_.pool.get_cluster_id()};
   ExportUsers users_;
+  KeyTable keys_;
   std::map<uint64_t, Entry> entries_;  // By volume_id.
   // Includes every volume whose attachment has a transition to make, so that the work of an update
   // does not depend on the number of volumes. Each has a session.

@@ -26,11 +26,19 @@ void GroupSet::update_clients() {
 
 void GroupSet::update_next_clients() {
   const bool was_complete = is_complete();
+  if (is_key_missing_ && assignment_.cipher) {
+    for (const auto& client : clients_) {
+      client->cipher.block_cipher = assignment_.cipher;
+    }
+  }
+  is_key_missing_ = cipher_layout_.is_encrypted() && !assignment_.cipher;
   const size_t end_index = std::min(group_count_, updated_count_ + kGroupsPerStep);
   for (; updated_count_ < end_index; ++updated_count_) {
     if (updated_count_ == clients_.size()) {
       clients_.push_back(std::make_unique<GroupClient>(
           context_, owner_, assignment_.groups.get_groups()[updated_count_].id));
+      clients_.back()->cipher = {cipher_layout_, static_cast<uint32_t>(updated_count_),
+                                 assignment_.cipher};
     }
     update_client(updated_count_);
   }

@@ -24,10 +24,10 @@ class GroupSet {
 
   // By group index.
   const Clients& get_clients() const { return clients_; }
-  // True if every group of the assignment has a client.
-  bool is_complete() const { return clients_.size() >= group_count_; }
+  // True if every group of the assignment has a client, with the volume's key if it needs one.
+  bool is_complete() const { return clients_.size() >= group_count_ && !is_key_missing_; }
 
-  // Call these when the assignment's header, or its placement at `index`, has changed.
+  // Call these when the assignment's header or cipher, or its placement at `index`, has changed.
   void update_clients();
   void update_client(size_t index);
   // Does nothing unless the group at `index`, or its origin group, has `group_id`.
@@ -40,10 +40,13 @@ class GroupSet {
 
   GatewayContext& context_;
   const Assignment& assignment_;
+  VolumeLayout cipher_layout_ =
+      context_.transfers_ciphertext ? VolumeLayout{} : get_layout(assignment_.header);
   GroupClient::Owner& owner_;
   Callback<> on_complete_;
   SnapshotEpoch origin_snapshot_epoch_ = 0;
   size_t group_count_ = 0;
+  bool is_key_missing_ = false;
   size_t updated_count_ = 0;  // The clients below this index reflect the header.
   Clients clients_;
   Lifetime step_lifetime_;

@@ -1,2 +1,3 @@
-add_component(gateway_group DEPENDS steadydisk_access steadydisk_gateway_dispatch
+add_component(gateway_group DEPENDS steadydisk_access steadydisk_encryption
+              steadydisk_gateway_dispatch
               steadydisk_gateway_metrics steadydisk_volume TEST_DEPENDS steadydisk_simio)

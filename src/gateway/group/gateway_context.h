@@ -42,6 +42,8 @@ struct GatewayContext {
   Callback<> on_change;  // Of an attachment or of `open_snapshots`. It must only schedule work.
   // False if each assignment comes from the manager for the one command that uses it.
   bool checks_snapshot_names = false;
+  // The exports need no keys, and read and write whole blocks as the groups store them.
+  bool transfers_ciphertext = false;
   // By id. Each runs once the leading manager has sent the assignments as of after its insertion.
   std::map<uint64_t, Callback<>> name_checks;
   uint64_t last_name_check_id = 0;

@@ -8,6 +8,7 @@
 
 #include "client/commit_stream.h"
 #include "gateway/group/gateway_context.h"
+#include "gateway/group/group_cipher.h"
 #include "gateway/group/partial_block_cache.h"
 
 namespace steadydisk {
@@ -82,6 +83,9 @@ class GroupClient final : private CommitStream::Observer {
   std::vector<GroupWrite*> writes;
   uint64_t next_arrival_index = 0;
   PartialBlockCache partial_blocks;
+
+  // That of an origin changes nothing: the clone's read decrypts the origin's blocks.
+  GroupCipher cipher;
 
  private:
   void handle_fenced(AttachmentEpoch attachment) override;

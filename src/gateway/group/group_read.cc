@@ -369,6 +369,13 @@ void GroupRead::advance_round() {
     read_origin(ranges);
     return;
   }
+  deliver_reply();
+}
+
+void GroupRead::deliver_reply() {
+  if (kind_ == Kind::kData && !options_.keeps_ciphertext) {
+    data_reply_->data = group_.cipher.decrypt_blocks(blocks_.first, std::move(data_reply_->data));
+  }
   on_done_(std::move(*data_reply_));
 }
 
@@ -383,7 +390,7 @@ void GroupRead::read_blocks_separately() {
     block_reads_.push_back(std::make_unique<GroupRead>(
         group_, kind_, BlockRange{blocks_.first + index, 1}, snapshot_epoch_,
         [this, index](Result<ReadReply> reply) { handle_block_reply(index, std::move(reply)); },
-        Options{options_.is_background}));
+        Options{.is_background = options_.is_background, .keeps_ciphertext = true}));
   }
 }
 
@@ -395,7 +402,7 @@ void GroupRead::handle_block_reply(uint32_t index, Result<ReadReply> reply) {
   std::ranges::copy(reply->data.get_bytes(), data_reply_->data.data() + size_t{index} * kBlockSize);
   block_reads_[index].reset();
   if (std::ranges::all_of(block_reads_, std::logical_not())) {
-    on_done_(std::move(*data_reply_));
+    deliver_reply();
   }
 }
 
@@ -433,7 +440,7 @@ void GroupRead::handle_origin_reply(size_t index, BlockRange origin_blocks,
   merge_origin_reply(*reply, origin_blocks, blocks_, *data_reply_);
   origin_reads_[index].reset();
   if (std::ranges::all_of(origin_reads_, std::logical_not())) {
-    on_done_(std::move(*data_reply_));
+    deliver_reply();
   }
 }
 

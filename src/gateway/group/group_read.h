@@ -19,6 +19,7 @@ class GroupRead {
     // Only a member that has applied the group's watermark may answer, also for a snapshot.
     bool needs_applied_watermark;
     bool starts_with_barrier;  // Which raises the watermark to the group's commit position.
+    bool keeps_ciphertext;     // For a part of another read, which decrypts the whole.
   };
 
   // `snapshot_epoch` is zero for the volume itself. A successful kData reply has verified data for
@@ -75,6 +76,7 @@ class GroupRead {
   bool has_quorum(Predicate is_counted) const;
   bool is_confirmed() const;
   void advance_round();
+  void deliver_reply();
   void read_blocks_separately();
   void handle_block_reply(uint32_t index, Result<ReadReply> reply);
   void read_origin(const std::vector<BlockRange>& ranges);

@@ -140,13 +140,14 @@ void GroupWrite::commit_if_fetched() {
       data_ = {};
     }
   }
+  const Buffer stored_data = group_.cipher.encrypt_blocks(entry_blocks_.first, data_);
   state_ = State::kSequenced;
   trace_.sequence_time = context.pool.get_time();
   group_.commit_mutation(
       {.kind = data_.empty() ? Mutation::Kind::kTrim : Mutation::Kind::kWrite,
        .blocks = entry_blocks_,
-       .checksums = compute_block_checksums(data_),
-       .data = data_},
+       .checksums = compute_block_checksums(stored_data),
+       .data = stored_data},
       [this](const auto& reply, const auto& result) { handle_commit(reply, result); });
 }
 

@@ -23,7 +23,7 @@ void fill_volume_properties(const proto::VolumeRecord& record,
   assignment.set_volume_id(record.id());
   assignment.set_name(record.name());
   assignment.set_size_bytes(record.size_bytes());
-  assignment.set_stripe_size_bytes(record.stripe_size_bytes());
+  copy_layout(record, assignment);
   assignment.set_consistency_group_id(record.consistency_group_id());
   assignment.set_snapshot_epoch(record.snapshot_epoch());
   *assignment.mutable_limits() = record.limits();

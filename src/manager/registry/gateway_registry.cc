@@ -145,6 +145,7 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
     if (!heartbeat.has_statistics()) {
       *gateway->heartbeat.mutable_statistics() = std::move(statistics);
     }
+    sessions_.at(id).keys.send_missing_keys(id, *gateway);
     record_clients(sessions_.at(id), *gateway);
     if (heartbeat.applied_revision() > 0 && !heartbeat.is_starting() &&
         !std::exchange(sessions_.at(id).has_applied_limits, true)) {

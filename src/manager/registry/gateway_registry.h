@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "manager/registry/assignment_stream.h"
+#include "manager/registry/key_sender.h"
 #include "manager/registry/node_registry.h"
 #include "manager/registry/registration.h"
 #include "manager/server/leader_context.h"
@@ -26,9 +27,10 @@ class GatewayRegistry {
  private:
   struct Session {
     Session(const LeaderContext& context, GatewayState& gateway)
-        : assignments(context, gateway), timer(context.runtime.loop) {}
+        : assignments(context, gateway), keys(context), timer(context.runtime.loop) {}
 
     AssignmentStream assignments;
+    KeySender keys;
     bool is_update_scheduled = false;
     bool has_reported_clients = false;
     bool is_client_waiting = false;  // For the next save of the clients.

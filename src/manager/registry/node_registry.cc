@@ -92,7 +92,7 @@ proto::ReplicaLabel make_label(const ClusterState& state, const GroupEntry& grou
   label.set_volume_id(volume.record.id());
   label.set_group_index(group.index);
   label.set_volume_size_bytes(volume.get_planned_size());
-  label.set_stripe_size_bytes(volume.record.stripe_size_bytes());
+  copy_layout(volume.record, label);
   if (volume.record.has_origin()) {
     label.set_origin_volume_id(volume.record.origin().volume_id());
     label.set_origin_snapshot_epoch(get_referenced_snapshot(state, volume.record.origin()).epoch());

@@ -5,6 +5,7 @@
 
 #include "control/duplicate_report.h"
 #include "control/software_version.h"
+#include "encryption/provider/key_provider.h"
 
 namespace steadydisk {
 namespace {
@@ -53,6 +54,7 @@ void ControlHostMonitor::start_checks() {
   const Duration jitter =
       runtime_.get_random("control_host_monitor").draw_duration(0ns, options_.leader_timeout / 8);
   timer_.start(options_.leader_timeout + jitter, [this] { start_checks(); });
+  refresh_key_provider();
   if (pending_check_count_ > 0) {
     return;
   }
@@ -72,6 +74,28 @@ void ControlHostMonitor::start_checks() {
   }));
 }
 
+void ControlHostMonitor::refresh_key_provider() {
+  if (options_.key_provider != nullptr && !std::exchange(is_describing_keys_, true)) {
+    options_.key_provider->describe_keys(lifetime_.bind([this](const Result<std::string>& text) {
+      is_describing_keys_ = false;
+      key_provider_ = text ? *text : text.error().message;
+    }));
+  }
+}
+
+std::vector<proto::KeyStatus::Manager> ControlHostMonitor::list_key_providers() const {
+  std::vector<proto::KeyStatus::Manager> managers(1);
+  managers.back().set_name(options_.name);
+  managers.back().set_provider(key_provider_);
+  for (const auto& [name, entry] : managers_) {
+    if (name != options_.name) {
+      managers.emplace_back().set_name(name);
+      managers.back().set_provider(entry.record.key_provider());
+    }
+  }
+  return managers;
+}
+
 // It follows the read, which would otherwise miss the write of a duplicate.
 void ControlHostMonitor::write_own_record() {
   proto::ManagerRecord record;
@@ -82,6 +106,7 @@ void ControlHostMonitor::write_own_record() {
   record.set_process_id(process_id_);
   record.set_location(options_.location);
   record.set_start_count(start_count_);
+  record.set_key_provider(key_provider_);
   record.set_duplicate_process_id(duplicate_process_id_);
   record.set_duplicate_location(duplicate_.get_location(runtime_.loop.get_time()));
   store_.commit_transaction(

@@ -35,6 +35,8 @@ class ControlHostMonitor {
   // True if every other manager has written its key after get_check_count() was `check_count`.
   bool have_standbys_written_since(uint64_t check_count) const;
   bool has_listed_managers() const { return !managers_.empty(); }
+  // This manager first. Each entry is up to a few leader timeouts old.
+  std::vector<proto::KeyStatus::Manager> list_key_providers() const;
 
  private:
   // It counts checks and not time, so no host is marked down because of an etcd outage or a pause
@@ -60,6 +62,7 @@ class ControlHostMonitor {
   };
 
   void start_checks();
+  void refresh_key_provider();
   void detect_duplicate(const proto::ManagerRecord& record);
   void write_own_record();
   void record_managers(const std::vector<KeyValueStore::Item>& items);
@@ -79,6 +82,8 @@ class ControlHostMonitor {
   uint64_t check_count_ = 0;  // Those that have started.
   uint64_t last_read_check_number_ = 0;
   int pending_check_count_ = 0;
+  std::string key_provider_;
+  bool is_describing_keys_ = false;
   Timer timer_;
   Lifetime lifetime_;
 };

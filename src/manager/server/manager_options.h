@@ -9,6 +9,7 @@
 namespace steadydisk {
 
 class AuditLog;
+class KeyProvider;
 
 struct ManagerOptions {
   // Unique among the cluster's managers. A manager stops if a running one has its name.
@@ -32,6 +33,7 @@ struct ManagerOptions {
   ClusterLimits limits;
   // The data of a rack whose nodes are all silent is rebuilt only after this long.
   Duration rack_timeout = 10min;
+  KeyProvider* key_provider = nullptr;  // Optional. It outlives the manager.
 };
 
 }  // namespace steadydisk

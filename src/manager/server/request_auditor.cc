@@ -17,6 +17,12 @@ void RequestAuditor::record_request(const PeerIdentity* peer, const proto::ToMan
   record.request.set_request_id(message.admin_request().request_id());
   outcomes_[record.request.request_id()] = record;
   record.request = message.admin_request();
+  // The log outlives the volume, whose wrapped key must not.
+  if (record.request.has_unwrap_key()) {
+    record.request.mutable_unwrap_key()->mutable_key()->clear_ciphertext();
+  } else if (record.request.create_volumes().has_adopted_key()) {
+    record.request.mutable_create_volumes()->mutable_adopted_key()->clear_ciphertext();
+  }
   log_->append_record(std::move(record), std::move(on_done));
 }
 

@@ -70,6 +70,10 @@ class ClusterState {
     cluster_.set_format_version(version);
     writer_.put_record(cluster_);
   }
+  void set_reference_key(const proto::WrappedKey& key) {
+    *cluster_.mutable_reference_key() = key;
+    writer_.put_record(cluster_);
+  }
   void set_may_lack_gateways(bool may_lack_gateways) {
     cluster_.set_may_lack_gateways(may_lack_gateways);
     writer_.put_record(cluster_);

@@ -14,6 +14,7 @@
 #include "manager/tasks/former_clients.h"
 #include "manager/tasks/gateway_fence_task.h"
 #include "manager/tasks/job_requests.h"
+#include "manager/tasks/key_tasks.h"
 #include "manager/tasks/limit_tasks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/migration_tasks.h"
@@ -123,6 +124,10 @@ Result<> AdminService::admit_request(ConnectionId id, proto::AdminRequest& reque
     if (Result<> result = check_peer_version(context_, id); !result) {
       return result;
     }
+  }
+  // The ledger would store the reply, and so the plaintext key, in etcd.
+  if (request.has_unwrap_key() && !request.retry_key().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "unwrap_key does not support a retry_key");
   }
   const bool is_change = !describe_request(request).is_read_only();
   if (is_change && !request.has_issue_clock()) {
@@ -301,6 +306,13 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       return plan_upgrade_finalization(context_, request.finalize_upgrade());
     case proto::AdminRequest::kGetCatalogClock:
       *reply.mutable_catalog_clock() = read_catalog_clock(context_.state, context_.get_time());
+      return AdminTasks{};
+    case proto::AdminRequest::kUnwrapKey:
+      return plan_key_unwrapping(context_, request);
+    case proto::AdminRequest::kRotateKeys:
+      return plan_key_rotation(context_);
+    case proto::AdminRequest::kGetKeyStatus:
+      *reply.mutable_key_status() = get_key_status(context_);
       return AdminTasks{};
     case proto::AdminRequest::kGetStatus:
     case proto::AdminRequest::BODY_NOT_SET:

@@ -208,6 +208,7 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   info.set_name(volume.record.name());
   info.set_size_bytes(volume.record.size_bytes());
   info.set_stripe_size_bytes(get_layout(volume.record).stripe_size_bytes);
+  info.set_is_encrypted(get_layout(volume.record).is_encrypted());
   info.set_state(get_state_name(volume.record));
   info.set_gateway(volume.record.gateway());
   info.set_consistency_group(volume.record.consistency_group());
@@ -302,7 +303,7 @@ Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
     proto::VolumeLocation& location = *reply.mutable_location();
     location.set_cluster_id(state.get_cluster_id());
     location.set_size_bytes(volume->record.size_bytes());
-    location.set_stripe_size_bytes(volume->record.stripe_size_bytes());
+    copy_layout(volume->record, location);
     location.set_inexact_cause(describe_inexact_contents(volume->record));
     location.set_rewrite_version(fmt::format("{}/{}/{}", volume->record.id(),
                                              volume->record.revert_request_id(),

@@ -5,6 +5,7 @@
 #include "manager/state/volume_copy.h"
 #include "manager/tasks/clone_space.h"
 #include "manager/tasks/growth_checks.h"
+#include "manager/tasks/key_tasks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/request_ledger.h"
 #include "manager/tasks/size_query.h"
@@ -177,6 +178,13 @@ class CreateVolumeTask final : public AdminTask {
       if (Outcome usable = wait_for_origin(is_expired); !usable || !*usable) {
         return usable;
       }
+      if (state_.find_volume(record_.name()) == nullptr) {
+        if (Outcome assigned =
+                assign_volume_key(context_, batch_->request, key_wrapping_, record_, is_expired);
+            !assigned || !*assigned) {
+          return assigned;
+        }
+      }
       if (Result<> added = add_volume(); !added) {
         return added;
       }
@@ -282,6 +290,7 @@ class CreateVolumeTask final : public AdminTask {
   std::shared_ptr<CreationBatch> batch_;
   proto::VolumeRecord record_;
   uint64_t origin_id_ = 0;
+  KeyWrapping key_wrapping_;
 };
 
 class DeleteVolumeTask final : public AdminTask {

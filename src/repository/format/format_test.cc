@@ -27,8 +27,8 @@ class FormatTest : public testing::Test {
     pack_ = builder.finish_pack(id_, 3);
     pack_.reference.retain_until_unix_seconds = 300;
     index_bytes_ = pack_.bytes.substr(pack_.reference.get_index_offset());
-    const SnapshotDescription snapshot{"v",        "s", "i", "c", 100, 1 << 20, {kSmallStripeSize},
-                                       {"w", "k"}, "n", "d", 5,   2};
+    const SnapshotDescription snapshot{"v", "s", "i", "c", 100, 1 << 20, {kSmallStripeSize, 5},
+                                       "w", "n", "d", 5,   2};
     manifest_ = {{id_, snapshot, "b", "g", 200}, {{pack_.reference}, {}}};
   }
 
@@ -109,7 +109,7 @@ TEST_F(FormatTest, RefusesInvalidFieldsWithAValidChecksum) {
       [](Manifest& manifest) { manifest.header.snapshot.size_bytes = ~uint64_t{511}; },
       [](Manifest& manifest) { manifest.header.snapshot.name = "\x1b[2J"; },
       [](Manifest& manifest) { manifest.header.snapshot.layout.stripe_size_bytes = 0; },
-      [](Manifest& manifest) { manifest.header.snapshot.key.wrapped_key.clear(); },
+      [](Manifest& manifest) { manifest.header.snapshot.wrapped_key.clear(); },
       [](Manifest& manifest) { manifest.header.group_commit_id = "../x"; },
       [](Manifest& manifest) { manifest.header.retain_until_unix_seconds = 301; },
       [](Manifest& manifest) { manifest.layers.clear(); },

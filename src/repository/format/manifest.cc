@@ -62,10 +62,11 @@ Result<> validate_header(const BackupHeader& header) {
               snapshot.size_bytes != 0 && snapshot.size_bytes <= kMaxSnapshotBytes &&
                   snapshot.size_bytes % kSectorSize == 0);
   check_field("stripe_size_bytes", snapshot.layout.stripe_size_bytes, snapshot.layout.is_valid());
-  const auto& [wrapped_key, check_value] = snapshot.key;
-  check_field("wrapped_key.size", wrapped_key.size(), wrapped_key.size() <= kMaxKeyBytes);
-  check_field("check_value.size", check_value.size(),
-              check_value.size() <= kMaxKeyBytes && check_value.empty() == wrapped_key.empty());
+  const std::string& wrapped_key = snapshot.wrapped_key;
+  check_field(
+      "wrapped_key.size", wrapped_key.size(),
+      wrapped_key.size() <= kMaxKeyBytes && wrapped_key.empty() != snapshot.layout.is_encrypted() &&
+          std::ranges::all_of(wrapped_key, [](char byte) { return byte > ' ' && byte <= '~'; }));
   check_field("group_commit_id", header.group_commit_id,
               header.group_commit_id.empty() || is_valid_identifier(header.group_commit_id));
   check_field("retain_until_unix_seconds", header.retain_until_unix_seconds,

@@ -13,15 +13,6 @@ namespace steadydisk::repository {
 inline constexpr uint64_t kMaxManifestBytes = 512 << 20;
 inline constexpr uint32_t kMaxLayerCount = 64;
 
-// Both are opaque here, and empty exactly if the volume is not encrypted.
-struct VolumeKey {
-  std::string wrapped_key;
-  std::string check_value;  // It identifies the key, and does not change when that is rewrapped.
-
-  STEADYDISK_FIELDS(wrapped_key, check_value)
-  bool operator==(const VolumeKey&) const = default;
-};
-
 struct SnapshotDescription {
   std::string volume;
   std::string name;
@@ -30,14 +21,14 @@ struct SnapshotDescription {
   uint64_t created_unix_seconds = 0;
   uint64_t size_bytes = 0;
   VolumeLayout layout;
-  VolumeKey key;
+  std::string wrapped_key;          // Empty exactly if `layout` has no key.
   std::string consistency_group;    // Empty for none.
   std::string schedule;             // That has started the backup, and prunes it. Empty for none.
   uint64_t epoch = 0;               // Orders the snapshots of a lineage.
   uint32_t group_volume_count = 0;  // Of its consistency group, which the cut need not cover.
 
   STEADYDISK_FIELDS(volume, name, identity, cut_identity, created_unix_seconds, size_bytes, layout,
-                    key, consistency_group, schedule, epoch, group_volume_count)
+                    wrapped_key, consistency_group, schedule, epoch, group_volume_count)
   bool operator==(const SnapshotDescription&) const = default;
   uint64_t get_block_count() const { return (size_bytes + kBlockSize - 1) / kBlockSize; }
 };

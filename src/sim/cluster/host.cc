@@ -167,12 +167,16 @@ void GatewayHost::create_daemon() {
                            GatewayOptions{.name = get_name(),
                                           .manager_addresses = get_environment().manager_addresses,
                                           .location = get_location(),
-                                          .client_tracker = ledger.get()},
+                                          .client_tracker = ledger.get(),
+                                          .key_cache = &key_cache_},
                            make_fatal_error_handler());
   client_registry_ = std::move(ledger);
 }
 
-void GatewayHost::destroy_daemon(CrashKind) {
+void GatewayHost::destroy_daemon(CrashKind kind) {
+  if (kind != CrashKind::kKill) {
+    key_cache_.retain_keys({});
+  }
   for (Callback<>& on_crash : crash_handlers_) {
     on_crash();
   }
@@ -189,12 +193,30 @@ bool GatewayHost::repair_host(const Error&) {
   return true;
 }
 
+KeyProvider::Environment ManagerHost::make_key_environment() {
+  SimulatedWorld& world = get_environment().world;
+  Random& random = world.get_random("key_provider");
+  const auto run_later = [this, &random](Callback<> callback) {
+    get_process().start_timer(get_process().get_time() + random.draw_duration(100us, 10ms),
+                              std::move(callback));
+  };
+  const auto generate_key = [&random] {
+    std::string bytes(PlaintextKey::kSizeBytes, '\0');
+    std::ranges::generate(bytes, [&] { return static_cast<char>(random.draw_bits()); });
+    return PlaintextKey::parse_key(bytes, compute_check_value(bytes)).value();
+  };
+  return {run_later, run_later, generate_key};
+}
+
 void ManagerHost::create_daemon() {
   get_process().set_identity({PeerRole::kManager, get_name()});
   etcd_client_ = etcd_.create_client(get_process());
   ManagerOptions options{get_name(), get_address(), {kTicketKey}};
   options.rebalance_delay = get_environment().scenario.rebalance_delay;
   options.rack_timeout = get_environment().scenario.rack_timeout;
+  if (has_key_provider) {
+    options.key_provider = &key_provider_.emplace(get_key_wrapper(), make_key_environment());
+  }
   manager_ =
       std::make_unique<Manager>(get_runtime(), *etcd_client_, options, make_fatal_error_handler());
 }

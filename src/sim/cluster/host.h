@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "encryption/key_cache.h"
+#include "encryption/provider/key_provider.h"
 #include "frontend/nbd/client_registry.h"
 #include "gateway/gateway.h"
 #include "io/profiled_network.h"
@@ -11,6 +13,7 @@
 #include "node/node.h"
 #include "sim/cluster/frame_tap.h"
 #include "sim/cluster/scenario.h"
+#include "sim/cluster/simulated_key_wrapper.h"
 #include "sim/history/violation.h"
 #include "simio/simulated_disk.h"
 #include "simio/simulated_etcd.h"
@@ -31,6 +34,7 @@ struct Environment {
   std::vector<std::string> manager_addresses;
   // Called from the receiver's event loop, before it handles the message.
   Callback<Host&, MessageType> on_message;
+  SimulatedKeyWrapper key_wrapper;
 };
 
 inline constexpr const char* kTicketKey = "the simulated cluster's ticket key";
@@ -114,6 +118,7 @@ class GatewayHost final : public Host {
   using Host::Host;
 
   SimulatedStateFile& get_state_file() { return state_file_; }
+  KeyCache& get_key_cache() { return key_cache_; }
   // Null unless the daemon is running.
   Gateway* get_gateway() { return gateway_.get(); }
   // Null unless the daemon is running.
@@ -127,6 +132,7 @@ class GatewayHost final : public Host {
   bool repair_host(const Error& error) override;
 
   SimulatedStateFile state_file_{get_process()};
+  MemoryKeyCache key_cache_;
   std::unique_ptr<nbd::ClientRegistry> client_registry_;
   std::optional<SimulatedNetworkThreads> network_threads_;
   std::unique_ptr<Gateway> gateway_;
@@ -139,14 +145,21 @@ class ManagerHost final : public Host {
       : Host(environment, std::move(name)), etcd_(etcd) {}
 
   std::string get_address() const { return get_name() + ":7000"; }
+  SimulatedKeyWrapper& get_key_wrapper() { return get_environment().key_wrapper; }
+
+  // For the next start.
+  bool has_key_provider = get_environment().scenario.has_feature(Feature::kEncryption) &&
+                          !get_environment().scenario.has_feature(Feature::kUpgrade);
 
  private:
   void create_daemon() override;
   void destroy_daemon(CrashKind kind) override;
   bool repair_host(const Error&) override { return false; }
+  KeyProvider::Environment make_key_environment();
 
   SimulatedEtcd& etcd_;
   std::unique_ptr<KeyValueStore> etcd_client_;
+  std::optional<KeyProvider> key_provider_;
   std::unique_ptr<Manager> manager_;
 };
 

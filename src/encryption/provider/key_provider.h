@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <string>
+#include <utility>
+
+#include "base/callback.h"
+#include "control/admin.pb.h"
+#include "encryption/provider/key_wrapper.h"
+
+namespace steadydisk {
+
+// Runs a KeyWrapper's operations off the event loop. Call it on the loop. No callback runs inside
+// its call. Each wrapped key that it returns has been unwrapped once, as a check.
+class KeyProvider {
+ public:
+  using WrappedKeyCallback = Callback<Result<proto::WrappedKey>>;
+
+  struct Environment {
+    std::function<void(Callback<>)> run_blocking_job;  // No job may outlive the provider.
+    std::function<void(Callback<>)> post_to_loop;      // Called on any thread.
+    std::function<PlaintextKey()> generate_key = PlaintextKey::generate_key;
+  };
+
+  // `wrapper` must outlive the provider.
+  KeyProvider(KeyWrapper& wrapper, Environment environment)
+      : wrapper_(wrapper), environment_(std::move(environment)) {}
+
+  void unwrap_key(const proto::WrappedKey& key, Callback<Result<PlaintextKey>> on_done);
+  // These two wrap with the wrapping key of `reference`, or with the newest if that is empty. They
+  // fail unless the wrapper can unwrap `reference`.
+  void create_key(const proto::WrappedKey& reference, WrappedKeyCallback on_done);
+  void rewrap_key(const proto::WrappedKey& key, const proto::WrappedKey& reference,
+                  WrappedKeyCallback on_done);
+  // Returns a reference with a newer wrapping key.
+  void advance_reference(const proto::WrappedKey& reference, WrappedKeyCallback on_done);
+  // As in KeyWrapper.
+  void describe_keys(Callback<Result<std::string>> on_done);
+
+ private:
+  template <typename Value, typename Function>
+  void run_operation(Callback<Result<Value>> on_done, Function operation);
+  // These two block.
+  Result<> check_reference(const proto::WrappedKey& reference);
+  Result<proto::WrappedKey> wrap_and_verify(const PlaintextKey& key,
+                                            const proto::WrappedKey& reference);
+
+  KeyWrapper& wrapper_;
+  Environment environment_;
+  size_t pending_count_ = 0;
+};
+
+}  // namespace steadydisk
