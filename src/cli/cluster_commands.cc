@@ -125,7 +125,7 @@ void add_cluster_commands(CLI::App& app, CommandContext& context) {
   up.add_option("--device-profile", options.device_profile, "none (default), nvme or fiora");
   up.add_flag_callback(
       "--encrypt", [&options] { options.is_encrypted = true; },
-      "Encrypt the volumes, with the key file DIR/wrapping.keys");
+      "Encrypt the volumes, with a key file in DIR/keys");
   up.add_flag_callback(
       "--tls", [&options] { options.has_tls = true; },
       "Use mutual TLS, with credentials in DIR/tls");

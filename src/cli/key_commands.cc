@@ -40,9 +40,9 @@ Result<> run_rotate(const CommandContext& context) {
       [&](const proto::AdminReply&) { return run_status(context); });
 }
 
-Result<> run_create_file(const CommandContext& context, const std::string& path) {
-  return create_key_file(path).map(
-      [&] { print_changed_names(context.is_json, "created", {path}, "key file"); });
+Result<> run_init(const CommandContext& context, const std::string& path) {
+  return create_key_directory(path).map(
+      [&] { print_changed_names(context.is_json, "created", {path}, "key directory"); });
 }
 
 }  // namespace
@@ -56,8 +56,8 @@ void add_key_commands(CLI::App& app, CommandContext& context) {
   const auto path = std::make_shared<std::string>();
   context
       .bind_command_group(group, path)(
-          "create-file", "Create a file for the managers' setting key_file", run_create_file)
-      .add_option("FILE", *path, "A new file")
+          "init", "Create a key file for the managers' setting key_directory", run_init)
+      .add_option("DIR", *path, "A new directory")
       ->required()
       ->check(make_name_validator());
 }

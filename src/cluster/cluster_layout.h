@@ -72,7 +72,7 @@ class ClusterLayout {
   std::filesystem::path get_client_config_path() const { return directory_ / "client.toml"; }
   // `name` is a process's, "admin" or "ca". Empty without TLS.
   std::filesystem::path get_tls_directory(const std::string& name) const;
-  std::filesystem::path get_key_file_path() const { return directory_ / "wrapping.keys"; }
+  std::filesystem::path get_key_directory() const { return directory_ / "keys"; }
   std::filesystem::path get_data_directory(ProcessId id) const;
   std::filesystem::path get_config_path(ProcessId id) const;
   std::filesystem::path get_log_path(ProcessId id) const;

@@ -34,8 +34,8 @@ Result<> prepare_credentials(const ClusterLayout& layout) {
 Result<> prepare_key_file(const ClusterLayout& layout) {
   std::error_code ignored_error;
   return layout.get_manifest().is_encrypted &&
-                 !std::filesystem::exists(layout.get_key_file_path(), ignored_error)
-             ? create_key_file(layout.get_key_file_path())
+                 !std::filesystem::exists(layout.get_key_directory(), ignored_error)
+             ? create_key_directory(layout.get_key_directory())
              : Result<>();
 }
 

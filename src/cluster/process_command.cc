@@ -42,7 +42,7 @@ toml::table make_daemon_config(const ClusterLayout& layout, ProcessId id) {
     table.insert("listen", layout.get_address(id));
     table.insert("etcd", layout.get_address({ProcessRole::kEtcd}));
     if (manifest.is_encrypted) {
-      table.insert("key_file", layout.get_key_file_path().string());
+      table.insert("key_directory", layout.get_key_directory().string());
     }
     return table;
   }

@@ -14,19 +14,20 @@ Result<std::unique_ptr<KeyWrapper>> make_wrapper(const KeyProviderConfig& config
   const VaultOptions& vault = config.vault;
   const bool has_vault =
       !vault.key_url.empty() || !vault.token_path.empty() || !vault.ca_path.empty();
-  if (config.key_file.empty()) {
+  if (config.key_directory.empty()) {
     return has_vault ? make_vault_wrapper(vault) : std::unique_ptr<KeyWrapper>();
   }
   if (has_vault) {
-    return make_error(ErrorCode::kInvalidArgument, "key_file excludes the settings of Vault");
+    return make_error(ErrorCode::kInvalidArgument, "key_directory excludes the settings of Vault");
   }
-  return make_key_file_wrapper(config.key_file);
+  return make_key_file_wrapper(config.key_directory);
 }
 
 }  // namespace
 
 void KeyProviderConfig::add_settings(SettingTable& table) {
-  table.add_setting("key_file", key_file, "File of the keys that wrap the volumes' keys");
+  table.add_setting("key_directory", key_directory,
+                    "Directory of the keys that wrap the volumes' keys");
   table.add_setting("vault_key_url", vault.key_url,
                     "Instead of key_file: https://HOST:PORT/v1/MOUNT/keys/NAME of a transit key");
   table.add_setting("vault_token_file", vault.token_path, "File that holds the Vault token");

@@ -12,7 +12,7 @@
 namespace steadydisk {
 
 struct KeyProviderConfig {
-  std::filesystem::path key_file;
+  std::filesystem::path key_directory;
   VaultOptions vault;
 
   void add_settings(SettingTable& table);

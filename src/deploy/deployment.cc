@@ -28,7 +28,7 @@ constexpr uint16_t kApiPort = 7301;
 constexpr uint16_t kEtcdClientPort = 7379;
 constexpr uint16_t kEtcdPeerPort = 7380;
 constexpr uint16_t kNbdPort = 10809;
-constexpr const char* kKeyFile = "keys/wrapping.keys";
+constexpr const char* kKeyDirectory = "keys";
 
 // These names become file names, systemd instance names and certificate names.
 Result<> check_name(std::string_view kind, const std::string& name) {
@@ -138,13 +138,16 @@ Result<> check_control_hosts(const std::vector<ControlHost>& hosts) {
 }
 
 // Every manager gets a copy of the first one's file.
-Result<> write_key_file(const fs::path& path, const fs::path& first_path) {
-  return create_private_directory(path.parent_path()).and_then([&] {
-    return path == first_path ? create_key_file(path)
-                              : read_file(first_path).and_then([&](const std::string& text) {
-                                  return replace_file(path, text);
-                                });
-  });
+Result<> write_key_file(const fs::path& directory, const fs::path& first_directory) {
+  if (directory == first_directory) {
+    return create_key_directory(directory);
+  }
+  const fs::path source = fs::directory_iterator(first_directory)->path();
+  return create_private_directory(directory)
+      .and_then([&] { return read_file(source); })
+      .and_then([&](const std::string& text) {
+        return replace_file(directory / source.filename(), text);
+      });
 }
 
 Result<HostSetup> write_control_host(const fs::path& directory, const ControlHost& member,
@@ -157,14 +160,15 @@ Result<HostSetup> write_control_host(const fs::path& directory, const ControlHos
                      {"etcd", list_addresses(members, kEtcdClientPort)},
                      {"audit_log", "/var/log/steadydisk/audit.log"}};
   if (is_encrypted) {
-    config.insert("key_file", kKeyFile);
+    config.insert("key_directory", kKeyDirectory);
   }
   return write_daemon(directory, member.host, "manager",
                       {PeerRole::kManager, member.host, {member.address}}, config)
       .and_then([&] {
-        return is_encrypted ? write_key_file(setup.directory / kKeyFile,
-                                             directory / "hosts" / members.front().host / kKeyFile)
-                            : Result<>();
+        return is_encrypted
+                   ? write_key_file(setup.directory / kKeyDirectory,
+                                    directory / "hosts" / members.front().host / kKeyDirectory)
+                   : Result<>();
       })
       .and_then([&] {
         return tls::issue_credential(directory / "ca",

@@ -118,24 +118,27 @@ def test_no_file_has_plaintext_or_a_key(make_cluster: ClusterFactory, tmp_path: 
     run("volume", "detach", "db")
     run("snapshot", "revert", "db@first")
     attach_volume(cluster, "db")
+    cluster.assert_contents("db", first_image)
 
     cluster.kill_processes("manager-0")
-    cluster.reload_gateway()
+    with cluster.open_export("db") as handle:
+        cluster.reload_gateway()
+        handle.pwrite(first_image, 0)
     cluster.assert_contents("db", first_image)
     cluster.kill_processes("gateway-0")
     cluster.start_process("gateway-0")
     cluster.assert_contents("db@second", image)
     cluster.stop_cluster()
 
-    key_file = cluster.directory / "wrapping.keys"
-    old_key, new_key = key_file.read_text().split()
+    key_files = sorted(cluster.directory.glob("keys/*"))
+    old_key, new_key = (path.read_text().strip() for path in key_files)
     wrapped_key = read_wrapped_key(tmp_path / "first.sdb")
     volume_key = unwrap_key(wrapped_key, old_key)
     other_key = unwrap_key(read_wrapped_key(tmp_path / "other.sdb"), new_key)
     assert unwrap_key(read_wrapped_key(tmp_path / "second.sdb"), new_key) == volume_key != other_key
     secrets = [encode(key[:24]) for encode in (bytes, base64.b64encode, lambda x: x.hex().encode())
                for key in (volume_key, other_key, bytes.fromhex(old_key), bytes.fromhex(new_key))]
-    assert sorted(find_files_with(tmp_path, MARKER, *secrets)) == [key_file, tmp_path / "salvaged"]
+    assert set(find_files_with(tmp_path, MARKER, *secrets)) == {*key_files, tmp_path / "salvaged"}
     for name in ("node-0", "node-1", "node-2", "etcd-0"):
         assert find_files_with(cluster.directory / name, wrapped_key)
     assert not find_files_with(cluster.directory / "logs", wrapped_key)
@@ -165,10 +168,10 @@ def test_wrong_key_files_lose_nothing(make_cluster: ClusterFactory, tmp_path: Pa
     run("snapshot", "export", "db@s", tmp_path / "s.sdb")
     run("repository", "add", "offsite", f"file://{tmp_path}/backups")
     run("backup", "create", "db@s", "--repository", "offsite")
-    key_file = cluster.directory / "wrapping.keys"
-    assert_failure(run("key", "create-file", key_file, check=False), "exists")
-    key_copy = key_file.rename(tmp_path / "copy.keys")
-    run("key", "create-file", key_file)
+    keys = cluster.directory / "keys"
+    assert_failure(run("key", "init", keys, check=False), "exists")
+    key_copy = keys.rename(tmp_path / "copied-keys")
+    run("key", "init", keys)
     for command in (["volume", "create", "new", "--size", MIB], ["key", "rotate"],
                     ["snapshot", "import", tmp_path / "s.sdb", "new"],
                     ["backup", "verify", "--repository", "offsite"],
@@ -176,29 +179,40 @@ def test_wrong_key_files_lose_nothing(make_cluster: ClusterFactory, tmp_path: Pa
                     ["volume", "salvage", "db", "--output", tmp_path / "image"]):
         assert_failure(run(*command, check=False), "lacks the wrapping key")
     assert [volume["name"] for volume in cluster.query_json("volume", "list")] == ["db"]
-    shutil.copy(key_copy, key_file)
+    shutil.rmtree(keys)
+    shutil.copytree(key_copy, keys)
 
     managers = cluster.get_status()["managers"]
     standby = "manager-1" if managers[0]["name"] == "manager-0" else "manager-0"
-    set_manager_settings(cluster, standby, key_file=key_copy)
+    set_manager_settings(cluster, standby, key_directory=key_copy)
     old_id = cluster.query_json("key", "status")["current_wrapping_key"]
     assert_failure(run("key", "rotate", check=False), standby, "copy")
     assert cluster.query_json("key", "status")["wrapping_keys"][0]["id"] == old_id
-    shutil.copy(key_file, key_copy)
+    shutil.copytree(keys, key_copy, dirs_exist_ok=True)
     assert cluster.query_json("key", "rotate")["wrapping_keys"][0]["id"] != old_id
-    # Both managers now use the standby's file, and the gateway loses its key.
+    # Both managers now use the standby's files, and the gateway loses its key.
     cluster.stop_cluster()
-    key_file.unlink()
+    shutil.rmtree(keys)
     cluster.resume_cluster()
+    cluster.assert_contents("db", image)
+
+    cluster.stop_cluster()
+    key_copy.rename(keys)
+    for name in ("etcd-0", "manager-0", "node-0", "node-1", "node-2", "gateway-0"):
+        cluster.start_process(name)
+    assert_failure(run("cluster", "reload", cluster.directory, "gateway-0", check=False),
+                   "not ready")
+    assert "key of volume db is missing" in cluster.get_status()["gateways"][0]["alarms"][0]
+    keys.rename(key_copy)
     cluster.assert_contents("db", image)
 
 
 def test_init_gives_every_manager_one_key_file(tmp_path: Path) -> None:
     hosts = [argument for host in "abc" for argument in ("--control", f"{host}.example")]
     run_steadydisk("init", tmp_path / "site", "--encrypt", *hosts)
-    paths = list(tmp_path.glob("site/hosts/*/keys/wrapping.keys"))
+    paths = list(tmp_path.glob("site/hosts/*/keys/*.key"))
     assert len(paths) == 3 and len({path.read_text() for path in paths}) == 1
-    assert all("keys/wrapping.keys" in (path.parents[1] / "manager.toml").read_text()
+    assert all("key_directory" in (path.parents[1] / "manager.toml").read_text()
                for path in paths)
 
 

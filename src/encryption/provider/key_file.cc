@@ -7,8 +7,9 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
+#include <charconv>
+#include <set>
 #include <utility>
-#include <vector>
 
 #include "encryption/block_cipher.h"
 #include "posix/files.h"
@@ -20,10 +21,32 @@ namespace fs = std::filesystem;
 
 constexpr size_t kWrappingKeyBytes = 32;
 
-std::string generate_key_line() {
-  return absl::BytesToHexString(
-             {PlaintextKey::generate_key().get_bytes().data(), kWrappingKeyBytes}) +
-         "\n";
+Result<> write_new_key(const fs::path& directory, uint64_t number) {
+  const PlaintextKey source = PlaintextKey::generate_key();
+  const std::string key(source.get_bytes().substr(0, kWrappingKeyBytes));
+  return replace_file(
+      directory / fmt::format("{:06}-{:016x}.key", number, compute_check_value(key)),
+      absl::BytesToHexString(key) + "\n");
+}
+
+Result<std::string> read_key_file(const fs::path& path) {
+  // A caller would take kNotFound for a missing volume.
+  const Result<std::string> text = read_file(path);
+  if (!text) {
+    return make_error(ErrorCode::kFailedPrecondition, "{}", text.error().message);
+  }
+  if (std::error_code error;
+      (fs::status(path, error).permissions() & fs::perms::others_all) != fs::perms::none) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is accessible to all users; give it mode 0600", path.string());
+  }
+  const absl::string_view digits = absl::StripAsciiWhitespace(*text);
+  if (digits.size() != 2 * kWrappingKeyBytes ||
+      !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} is not {} hexadecimal digits",
+                      path.string(), 2 * kWrappingKeyBytes);
+  }
+  return absl::HexStringToBytes(digits);
 }
 
 std::string compute_key_id(const std::string& wrapping_key) {
@@ -51,7 +74,9 @@ std::string run_key_wrap(const std::string& wrapping_key, std::string_view input
 
 class KeyFileWrapper final : public KeyWrapper {
  public:
-  explicit KeyFileWrapper(fs::path path) : path_(std::move(path)) { disable_core_dumps(); }
+  explicit KeyFileWrapper(fs::path directory) : directory_(std::move(directory)) {
+    disable_core_dumps();
+  }
 
   Result<std::string> wrap_key(const PlaintextKey& key, std::string_view wrapping_key_id) override {
     return read_key(wrapping_key_id).map([&](const std::string& wrapping_key) {
@@ -70,88 +95,80 @@ class KeyFileWrapper final : public KeyWrapper {
   }
 
   Result<> add_wrapping_key(std::string_view current_id) override {
-    // Two concurrent replacements would lose a key that one of them has reported as durable.
-    return lock_directory(fs::absolute(path_).parent_path()).and_then([&](const FileDescriptor&) {
-      return read_keys().and_then([&](const std::vector<std::string>& keys) {
-        std::string text;
-        for (const std::string& key : keys) {
-          text += absl::BytesToHexString(key) + "\n";
-        }
-        return compute_key_id(keys.back()) == current_id
-                   ? replace_file(path_, text + generate_key_line())
-                   : Result<>();
-      });
+    return read_keys().and_then([&](const Keys& keys) {
+      const auto& [number, key] = *keys.rbegin();
+      return compute_key_id(key) == current_id ? write_new_key(directory_, uint64_t{number} + 1)
+                                               : Result<>();
     });
   }
 
   Result<std::string> describe_keys() override {
-    return read_keys().map([](const std::vector<std::string>& keys) {
+    return read_keys().map([](const Keys& keys) {
       std::string ids;
-      for (const std::string& key : keys) {
+      for (const auto& [number, key] : keys) {
         ids += compute_key_id(key);
       }
-      return fmt::format("key file (key_count={} digest={:016x})", keys.size(),
+      return fmt::format("key files (key_count={} digest={:016x})", keys.size(),
                          compute_check_value(ids));
     });
   }
 
  private:
+  using Keys = std::set<std::pair<uint32_t, std::string>>;  // With the numbers of their files.
+
   // The result is not empty.
-  Result<std::vector<std::string>> read_keys() const {
-    // A caller would take kNotFound for a missing volume.
-    const Result<std::string> text = read_file(path_);
-    if (!text) {
-      return make_error(ErrorCode::kFailedPrecondition, "key_file: {}", text.error().message);
-    }
-    if (std::error_code error;
-        (fs::status(path_, error).permissions() & fs::perms::others_all) != fs::perms::none) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "key_file={} is accessible to all users; give it mode 0600",
-                        path_.string());
-    }
-    std::vector<std::string> keys;
-    for (const absl::string_view line : absl::StrSplit(absl::StripAsciiWhitespace(*text), '\n')) {
-      if (line.size() != 2 * kWrappingKeyBytes ||
-          !std::ranges::all_of(line, absl::ascii_isxdigit)) {
-        return make_error(ErrorCode::kFailedPrecondition,
-                          "line {} of key_file={} is not {} hexadecimal digits", keys.size() + 1,
-                          path_.string(), 2 * kWrappingKeyBytes);
+  Result<Keys> read_keys() const {
+    Keys keys;
+    std::error_code error;
+    for (fs::directory_iterator entry(directory_, error);
+         !error && entry != fs::directory_iterator(); entry.increment(error)) {
+      if (entry->path().extension() != ".key") {
+        continue;
       }
-      keys.push_back(absl::HexStringToBytes(line));
+      const Result<std::string> key = read_key_file(entry->path());
+      if (!key) {
+        return tl::unexpected(key.error());
+      }
+      const std::string name = entry->path().filename();
+      uint32_t number = 0;
+      std::from_chars(name.data(), name.data() + name.size(), number);
+      keys.emplace(number, *key);
+    }
+    if (error || keys.empty()) {
+      return make_error(ErrorCode::kFailedPrecondition, "cannot use key_directory={}: {}",
+                        directory_.string(), error ? error.message() : "it has no .key file");
     }
     return keys;
   }
 
   // An empty `id` selects the newest key.
   Result<std::string> read_key(std::string_view id) const {
-    return read_keys().and_then([&](const std::vector<std::string>& keys) -> Result<std::string> {
-      const auto key = id.empty() ? keys.end() - 1 : std::ranges::find(keys, id, compute_key_id);
-      if (key == keys.end()) {
-        return make_error(ErrorCode::kFailedPrecondition, "key_file={} lacks the wrapping key '{}'",
-                          path_.string(), id);
+    return read_keys().and_then([&](const Keys& keys) -> Result<std::string> {
+      const auto key = std::find_if(keys.rbegin(), keys.rend(), [&](const auto& entry) {
+        return id.empty() || compute_key_id(entry.second) == id;
+      });
+      if (key == keys.rend()) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "key_directory={} lacks the wrapping key '{}'", directory_.string(), id);
       }
-      return *key;
+      return key->second;
     });
   }
 
-  fs::path path_;
+  fs::path directory_;
 };
 
 }  // namespace
 
-Result<> create_key_file(const fs::path& path) {
-  return lock_directory(fs::absolute(path).parent_path())
-      .and_then([&](const FileDescriptor&) -> Result<> {
-        if (std::error_code error;
-            fs::symlink_status(path, error).type() != fs::file_type::not_found) {
-          return make_error(ErrorCode::kAlreadyExists, "{} exists", path.string());
-        }
-        return replace_file(path, generate_key_line());
-      });
+Result<> create_key_directory(const fs::path& directory) {
+  if (std::error_code error; !fs::is_empty(directory, error) && !error) {
+    return make_error(ErrorCode::kAlreadyExists, "{} exists and is not empty", directory.string());
+  }
+  return create_private_directory(directory).and_then([&] { return write_new_key(directory, 1); });
 }
 
-std::unique_ptr<KeyWrapper> make_key_file_wrapper(fs::path path) {
-  return std::make_unique<KeyFileWrapper>(std::move(path));
+std::unique_ptr<KeyWrapper> make_key_file_wrapper(fs::path directory) {
+  return std::make_unique<KeyFileWrapper>(std::move(directory));
 }
 
 }  // namespace steadydisk

@@ -19,12 +19,16 @@ class KeyFileTest : public testing::Test {
       "p1PDoszy5AetRJukfaFThkWYo44F0Uo7uu1llydUTeK1";
   static constexpr uint64_t kCheckValue = 0xf1d50e6da8c8ed17;
 
-  void SetUp() override { ASSERT_TRUE(replace_file(path_, line_)); }
-  void TearDown() override { std::filesystem::remove(path_); }
+  void SetUp() override {
+    ASSERT_TRUE(create_private_directory(directory_));
+    ASSERT_TRUE(replace_file(path_, line_));
+  }
+  void TearDown() override { std::filesystem::remove_all(directory_); }
 
-  std::string path_ = fmt::format("{}/keys-{}", testing::TempDir(), getpid());
+  std::string directory_ = fmt::format("{}/keys-{}", testing::TempDir(), getpid());
+  std::string path_ = directory_ + "/000009-a.key";
   std::string line_ = std::string(64, 'a') + "\n";
-  std::unique_ptr<KeyWrapper> wrapper_ = make_key_file_wrapper(path_);
+  std::unique_ptr<KeyWrapper> wrapper_ = make_key_file_wrapper(directory_);
 };
 
 TEST_F(KeyFileTest, RefusesEveryDamagedCiphertext) {
@@ -43,7 +47,8 @@ TEST_F(KeyFileTest, AddsOneKeyAndKeepsTheOldOne) {
   const std::string_view old_id = get_wrapping_key_id(kCiphertext);
   ASSERT_TRUE(wrapper_->add_wrapping_key(old_id));
   ASSERT_TRUE(wrapper_->add_wrapping_key(old_id));
-  EXPECT_EQ(read_file(path_)->size(), 2 * line_.size());
+  ASSERT_TRUE(replace_file(path_, line_));  // As by a copy of the original directory.
+  EXPECT_NE(wrapper_->describe_keys()->find("key_count=2"), std::string::npos);
   const PlaintextKey key = wrapper_->unwrap_key(kCiphertext, kCheckValue).value();
   EXPECT_EQ(wrapper_->wrap_key(key, old_id).value(), kCiphertext);
   EXPECT_NE(get_wrapping_key_id(wrapper_->wrap_key(key, "").value()), old_id);

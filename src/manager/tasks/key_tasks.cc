@@ -56,8 +56,6 @@ class UnwrapKeyTask final : public AdminTask {
   mutable PendingResult<PlaintextKey> key_;
 };
 
-// A wrapping key becomes current only once every manager has it. So each manager's key file has
-// every key that was ever used.
 class AdvanceWrappingKeyTask final : public AdminTask {
  public:
   AdvanceWrappingKeyTask(const AdminContext& context, std::shared_ptr<Outcome> outcome)
@@ -74,27 +72,8 @@ class AdvanceWrappingKeyTask final : public AdminTask {
     if (Outcome added = await_provider(reference, is_expired); !added || !*added) {
       return added;
     }
-    const auto& description = description_.poll_result([&](auto on_done) {
-      report_deadline_ =
-          context_.get_time() + kKeyReportPeriodCount * context_.options.leader_timeout;
-      provider.describe_keys(std::move(on_done));
-    });
-    if (Outcome described = await_provider(description, is_expired); !described || !*described) {
-      return described;
-    }
-    if (!context_.control_hosts.has_listed_managers()) {
-      return wait_or_fail(is_expired, [] { return "the managers are not known yet"; });
-    }
-    for (const proto::KeyStatus::Manager& manager : context_.control_hosts.list_key_providers()) {
-      if (manager.name() != context_.options.name && manager.provider() != **description) {
-        if (!is_expired && context_.get_time() < report_deadline_) {
-          return std::nullopt;
-        }
-        return make_error(ErrorCode::kFailedPrecondition,
-                          "manager '{}' has the provider '{}', but '{}' has '{}'; copy the "
-                          "latter's key file or settings to every manager, and rotate again",
-                          manager.name(), manager.provider(), context_.options.name, **description);
-      }
+    if (Outcome shared = comparison_.await_equal_keys(context_, is_expired); !shared || !*shared) {
+      return shared;
     }
     state_.set_reference_key(**reference);
     return Result<>();
@@ -102,8 +81,7 @@ class AdvanceWrappingKeyTask final : public AdminTask {
 
   std::shared_ptr<Outcome> outcome_;
   PendingResult<proto::WrappedKey> reference_;
-  PendingResult<std::string> description_;
-  Instant report_deadline_;
+  ProviderComparison comparison_;
 };
 
 class RewrapKeyTask final : public AdminTask {
@@ -152,6 +130,31 @@ Result<> inherit_key(const proto::VolumeRecord& origin, proto::VolumeRecord& clo
 
 }  // namespace
 
+TaskOutcome ProviderComparison::await_equal_keys(const LeaderContext& context, bool is_expired) {
+  const auto& description = description_.poll_result([&](auto on_done) {
+    report_deadline_ = context.get_time() + kKeyReportPeriodCount * context.options.leader_timeout;
+    context.options.key_provider->describe_keys(std::move(on_done));
+  });
+  if (TaskOutcome described = await_provider(description, is_expired); !described || !*described) {
+    return described;
+  }
+  if (!context.control_hosts.has_listed_managers()) {
+    return wait_or_fail(is_expired, [] { return "the managers are not known yet"; });
+  }
+  for (const proto::KeyStatus::Manager& manager : context.control_hosts.list_key_providers()) {
+    if (manager.name() != context.options.name && manager.provider() != **description) {
+      if (!is_expired && context.get_time() < report_deadline_) {
+        return std::nullopt;
+      }
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "manager '{}' has the key provider '{}', but '{}' has '{}'; give every "
+                        "manager the same settings, copy all key files to each, and try again",
+                        manager.name(), manager.provider(), context.options.name, **description);
+    }
+  }
+  return Result<>();
+}
+
 TaskOutcome KeyWrapping::wrap_key(const LeaderContext& context, proto::WrappedKey& key,
                                   bool is_expired) {
   if (Result<> possible = check_can_wrap(context); !possible) {
@@ -170,6 +173,10 @@ TaskOutcome KeyWrapping::wrap_key(const LeaderContext& context, proto::WrappedKe
       return wrapped;
     }
     if (reference.check_value() == 0) {
+      if (TaskOutcome shared = comparison_.await_equal_keys(context, is_expired);
+          !shared || !*shared) {
+        return shared;
+      }
       context.state.set_reference_key(**result);
     } else if (reference.check_value() == reference_check_value_) {
       key = **result;

@@ -25,6 +25,16 @@ class PendingResult {
   std::shared_ptr<std::optional<Result<Value>>> result_;
 };
 
+// A wrapping key becomes current only once every manager has it, so no volume depends on one host.
+class ProviderComparison {
+ public:
+  TaskOutcome await_equal_keys(const LeaderContext& context, bool is_expired);
+
+ private:
+  PendingResult<std::string> description_;
+  Instant report_deadline_;
+};
+
 // Has the provider wrap one key with the cluster's current wrapping key.
 class KeyWrapping {
  public:
@@ -33,6 +43,7 @@ class KeyWrapping {
 
  private:
   PendingResult<proto::WrappedKey> wrapped_key_;
+  ProviderComparison comparison_;
   uint64_t reference_check_value_ = 0;  // With which `wrapped_key_` was requested.
 };
 
