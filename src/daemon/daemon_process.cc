@@ -68,13 +68,17 @@ Result<> DaemonProcess::start_network_threads(size_t thread_count, const DaemonS
     return {};
   }
   std::vector<NetworkThread> network_threads;
-  while (threads_.size() < thread_count) {
+  while (threads_.size() < thread_count + 1) {
     auto thread = SecureThread::start_thread(loop_->get_options(), security.credential);
     if (!thread) {
       return tl::unexpected(thread.error());
     }
     network_threads.push_back(threads_.emplace_back(std::move(*thread))->get_network_thread());
   }
+  loop_->set_send_offloader(send_offloader_.emplace(*loop_, network_threads.back().loop, [this] {
+    return threaded_network_->should_offload_replies();
+  }));
+  network_threads.pop_back();
   threaded_network_.emplace(*loop_, std::move(network_threads));
   return {};
 }

@@ -8,6 +8,7 @@
 #include "daemon/daemon_security.h"
 #include "posix/descriptor.h"
 #include "tls/secure_thread.h"
+#include "uring/send_offloader.h"
 
 namespace steadydisk {
 
@@ -33,7 +34,7 @@ class DaemonProcess {
 
   UringEventLoop& get_loop() { return *loop_; }
   // Later results of get_runtime() have a ThreadedNetwork, unless `thread_count` is zero or there
-  // is a network profile, which models one link.
+  // is a network profile, which models one link. One more thread sends the replies of Unix sockets.
   Result<> start_network_threads(size_t thread_count, const DaemonSecurity& security);
   Runtime get_runtime();
   // The network below TLS.
@@ -56,6 +57,7 @@ class DaemonProcess {
   NetworkProfile network_fault_;
   std::unique_ptr<UringEventLoop> loop_;
   SecureRuntime runtime_;
+  std::optional<SendOffloader> send_offloader_;
   std::vector<std::unique_ptr<SecureThread>> threads_;
   std::optional<ThreadedNetwork> threaded_network_;
   Result<> result_;

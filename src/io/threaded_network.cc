@@ -1,13 +1,16 @@
 #include "io/threaded_network.h"
 
 #include <atomic>
+#include <deque>
 
 #include "base/check.h"
 
 namespace steadydisk {
 namespace {
 
+// A window ends at either limit. The second detects a burst before it has built a long queue.
 constexpr Duration kUtilizationWindow = 10ms;
+constexpr size_t kMaxWindowRequestCount = 256;
 
 // Each direction posts the bytes of one loop iteration together. Every posted callback owns the
 // relay, so either thread may destroy it, but only after close_transport().
@@ -24,27 +27,63 @@ class Relay : public std::enable_shared_from_this<Relay> {
   }
   void close_connection() {
     handlers_.reset();
-    thread_.loop.post([self = shared_from_this()] { self->close_transport(); });
+    // The payloads return to the owner's thread once the network thread can no longer read them.
+    thread_.loop.post(
+        [self = shared_from_this(), payloads = std::exchange(payloads_, {})]() mutable {
+          self->close_transport();
+          self->owner_loop_.post([payloads = std::move(payloads)] {});
+        });
   }
   void queue_output(std::span<const std::byte> bytes) {
-    if (output_.empty()) {
-      owner_loop_.defer([self = shared_from_this()] { self->post_output(); });
-    }
-    output_.insert(output_.end(), bytes.begin(), bytes.end());
+    schedule_output(bytes.size());
+    output_.bytes.insert(output_.bytes.end(), bytes.begin(), bytes.end());
   }
-  size_t get_queued_bytes() const { return output_.size() + posted_bytes_ + transport_bytes_; }
+  void queue_payload(Buffer payload) {
+    schedule_output(payload.size());
+    output_.payloads.push_back({output_.bytes.size(), payload.get_bytes()});
+    payloads_.push_back({queued_offset_, std::move(payload)});
+  }
+  size_t get_queued_bytes() const { return queued_offset_ - sent_offset_ + transport_bytes_; }
   bool is_closed_by_peer() const { return is_closed_by_peer_; }
 
  private:
   using Bytes = std::vector<std::byte>;
 
+  // Of one iteration.
+  struct Output {
+    struct Payload {
+      size_t offset;  // It belongs before this byte of `Output::bytes`.
+      std::span<const std::byte> bytes;
+    };
+    Bytes bytes;
+    std::vector<Payload> payloads;
+  };
+  struct HeldPayload {
+    uint64_t end_offset;  // In the stream.
+    Buffer buffer;
+  };
+
+  void schedule_output(size_t size) {
+    if (output_.bytes.empty() && output_.payloads.empty()) {
+      owner_loop_.defer([self = shared_from_this()] { self->post_output(); });
+    }
+    queued_offset_ += size;
+  }
   void post_output() {
-    posted_bytes_ += output_.size();
-    thread_.loop.post([self = shared_from_this(), bytes = std::exchange(output_, {})] {
-      self->send_output(bytes);
+    release_sent_payloads();
+    thread_.loop.post([self = shared_from_this(), output = std::exchange(output_, {}),
+                       end_offset = queued_offset_] {
+      self->send_output(output);
+      self->sent_offset_ = end_offset;
     });
   }
+  void release_sent_payloads() {
+    while (!payloads_.empty() && payloads_.front().end_offset <= sent_offset_) {
+      payloads_.pop_front();
+    }
+  }
   void deliver_input(const Bytes& bytes) {
+    release_sent_payloads();
     if (const auto handlers = handlers_) {
       handlers->on_data(bytes);
     }
@@ -64,12 +103,18 @@ class Relay : public std::enable_shared_from_this<Relay> {
                        .on_drain = [this] { transport_bytes_ = 0; }});
   }
   void close_transport() { transport_.reset(); }
-  void send_output(const Bytes& bytes) {
-    if (transport_) {
-      transport_->send_at_once(bytes);
-      transport_bytes_ = transport_->get_queued_bytes();
+  void send_output(const Output& output) {
+    if (!transport_) {
+      return;
     }
-    posted_bytes_ -= bytes.size();
+    size_t offset = 0;
+    for (const Output::Payload& payload : output.payloads) {
+      transport_->send(std::span(output.bytes).subspan(offset, payload.offset - offset));
+      transport_->send(payload.bytes);
+      offset = payload.offset;
+    }
+    transport_->send_at_once(std::span(output.bytes).subspan(offset));
+    transport_bytes_ = transport_->get_queued_bytes();
   }
   void queue_input(std::span<const std::byte> bytes) {
     if (input_.empty()) {
@@ -91,16 +136,18 @@ class Relay : public std::enable_shared_from_this<Relay> {
 
   EventLoop& owner_loop_;
   NetworkThread thread_;
-  std::atomic<size_t> posted_bytes_ = 0;
+  std::atomic<uint64_t> sent_offset_ = 0;  // The transport has copied the stream up to here.
   std::atomic<size_t> transport_bytes_ = 0;
 
   // Of the owner's thread. A running handler shares `handlers_`, since it may close the connection.
-  std::shared_ptr<Connection::Handlers> handlers_;
-  Bytes output_;
+  alignas(64) std::shared_ptr<Connection::Handlers> handlers_;
+  Output output_;
+  uint64_t queued_offset_ = 0;
+  std::deque<HeldPayload> payloads_;
   bool is_closed_by_peer_ = false;
 
   // Of the network thread.
-  std::unique_ptr<Connection> transport_;
+  alignas(64) std::unique_ptr<Connection> transport_;
   Bytes input_;
 };
 
@@ -114,7 +161,7 @@ class ThreadedConnection final : public Connection {
     relay_->start_connection(address_, std::move(handlers));
   }
   void send(std::span<const std::byte> bytes) override { relay_->queue_output(bytes); }
-  void send(Buffer buffer) override { relay_->queue_output(buffer.get_bytes()); }
+  void send(Buffer buffer) override { relay_->queue_payload(std::move(buffer)); }
   size_t get_queued_bytes() const override { return relay_->get_queued_bytes(); }
   void set_receiving_paused(bool is_paused) override {
     STEADYDISK_CHECK(!is_paused, "the threaded connection to address={} cannot pause", address_);
@@ -134,16 +181,32 @@ std::unique_ptr<Connection> ThreadedNetwork::connect(const std::string& address)
 }
 
 bool ThreadedNetwork::should_offload() {
+  ++window_request_count_;
+  update_offloading();
+  return is_offloading_;
+}
+
+bool ThreadedNetwork::should_offload_replies() {
+  update_offloading();
+  return is_offloading_replies_;
+}
+
+void ThreadedNetwork::update_offloading() {
   const StallDetector& detector = loop_.get_stall_detector();
   if (const Duration elapsed = detector.get_last_end_time() - window_start_time_;
-      elapsed >= kUtilizationWindow) {
+      elapsed >= kUtilizationWindow ||
+      (window_request_count_ >= kMaxWindowRequestCount && elapsed > 0s)) {
     const Duration busy_time = detector.get_busy_time() - window_start_busy_time_;
+    is_offloading_replies_ =
+        is_offloading_ &&
+        busy_time >= elapsed * (is_offloading_replies_ ? thresholds_.reply_stop_utilization
+                                                       : thresholds_.start_utilization);
     is_offloading_ = busy_time >= elapsed * (is_offloading_ ? thresholds_.stop_utilization
                                                             : thresholds_.start_utilization);
     window_start_time_ += elapsed;
     window_start_busy_time_ += busy_time;
+    window_request_count_ = 0;
   }
-  return is_offloading_;
 }
 
 }  // namespace steadydisk

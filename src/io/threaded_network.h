@@ -17,10 +17,12 @@ struct NetworkThread {
 struct OffloadThresholds {
   double start_utilization = 0.85;
   double stop_utilization = 0.4;
+  // Replies are up to a third of the work that then remains.
+  double reply_stop_utilization = 0.55;
 };
 
 // Opens connections whose system calls and TLS run on other threads. Their methods and handlers
-// run on `loop`. Only copies of bytes cross threads, and no thread takes a lock for that.
+// run on `loop`. No thread takes a lock, and only `loop` changes a Buffer's reference count.
 class ThreadedNetwork final : public Network {
  public:
   // `threads` is not empty. They must run until the last connection has been destroyed.
@@ -38,14 +40,21 @@ class ThreadedNetwork final : public Network {
   }
 
   // True while `loop` is so busy that a request gains more than the two thread hops cost.
+  // Call it once for each request.
   bool should_offload();
+  // True while `loop` is that busy although it offloads.
+  bool should_offload_replies();
 
  private:
+  void update_offloading();
+
   EventLoop& loop_;
   std::vector<NetworkThread> threads_;
   OffloadThresholds thresholds_;
   size_t connection_count_ = 0;
   bool is_offloading_ = false;
+  bool is_offloading_replies_ = false;
+  size_t window_request_count_ = 0;
   Instant window_start_time_ = loop_.get_time();
   Duration window_start_busy_time_ = loop_.get_stall_detector().get_busy_time();
 };

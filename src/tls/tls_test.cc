@@ -146,11 +146,14 @@ TEST_F(TlsTest, NetworkThreadsCarryBothDirectionsInOrderAndReportCloses) {
   for (int index = 0; index < 200; ++index) {
     const std::string text(random.draw_below(index % 4 == 0 ? 100'000 : 300),
                            static_cast<char>(index));
+    const std::string label = std::to_string(index);
     for (const Endpoint& endpoint : endpoints) {
+      endpoint.connection->send(std::as_bytes(std::span(label)));
       endpoint.connection->send(Buffer::copy_from(std::as_bytes(std::span(text))));
+      endpoint.connection->send(std::as_bytes(std::span(label).first(index % 2)));
     }
     run_until([&] { return endpoints.front().received.size() >= expected.size(); });
-    expected += text;
+    expected.append(label).append(text).append(label, 0, index % 2);
   }
   for (const Endpoint& endpoint : endpoints) {
     run_until([&] {

@@ -14,6 +14,7 @@
 #include "uring/name_cache.h"
 #include "uring/peer_process.h"
 #include "uring/ring.h"
+#include "uring/send_offloader.h"
 
 namespace steadydisk {
 namespace {
@@ -166,10 +167,23 @@ bool Socket::should_send_on_worker() const {
   return is_local_client_ && should_copy_on_worker(send_queue_.get_size());
 }
 
+bool Socket::try_offload_send() {
+  SendOffloader* const offloader = is_local_client_ ? loop_.get_send_offloader() : nullptr;
+  if (offloader == nullptr || !offloader->should_offload()) {
+    return false;
+  }
+  // The ring waits for space in a full socket, and reports errors.
+  offloader->submit_send(
+      descriptor_.get(), *prepare_send_header(), [self = shared_from_this()](size_t sent_bytes) {
+        sent_bytes == 0 ? self->submit_send() : self->handle_send(static_cast<int>(sent_bytes));
+      });
+  return true;
+}
+
 // A direct call goes out before the iteration's device operations, and needs no completion.
 // The ring takes what remains and reports errors, so a socket sends directly once per iteration.
 void Socket::flush_send_queue() {
-  if (state_ == State::kClosed) {
+  if (state_ == State::kClosed || try_offload_send()) {
     return;
   }
   if (should_send_on_worker()) {

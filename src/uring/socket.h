@@ -59,6 +59,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool should_copy_on_worker(size_t size) const;
   bool should_send_on_worker() const;
   void flush_send_queue();
+  bool try_offload_send();
   void submit_send();
   void handle_send(int result);
   void submit_receive();

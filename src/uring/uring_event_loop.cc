@@ -81,6 +81,23 @@ void UringEventLoop::stop_on_termination_signals() {
   std::signal(SIGINT, handle_termination_signal);
 }
 
+// A request reads the clock many times. Unlike a bare RDTSC, clock_gettime() first waits for all
+// pending cache misses. See journal/gateway-threads.md.
+Instant UringEventLoop::get_time() const {
+#ifdef __x86_64__
+  constexpr uint64_t kMaxAgeCycles = 4096;
+  thread_local uint64_t cached_cycle_count = 0;
+  thread_local Instant cached_time;
+  if (const uint64_t count = __builtin_ia32_rdtsc(); count - cached_cycle_count >= kMaxAgeCycles) {
+    cached_cycle_count = count;
+    cached_time = std::chrono::steady_clock::now();
+  }
+  return cached_time;
+#else
+  return std::chrono::steady_clock::now();
+#endif
+}
+
 void UringEventLoop::post(Callback<> callback) {
   ++running_post_count_;
   auto* const posted = new PostedCallback{std::move(callback)};
@@ -88,7 +105,7 @@ void UringEventLoop::post(Callback<> callback) {
   while (!last_posted_.compare_exchange_weak(previous, posted)) {
     posted->previous = previous;
   }
-  if (previous == nullptr) {
+  if (previous == nullptr && is_sleeping_) {
     eventfd_write(wake_descriptor_, 1);
   }
   --running_post_count_;
@@ -109,7 +126,6 @@ void UringEventLoop::read_wake_descriptor() {
     if (handles_signals_ && has_termination_signal.exchange(false)) {
       stop();
     }
-    collect_posted_callbacks();
   });
   io_uring_prep_read(entry, wake_descriptor_, &wake_count_, sizeof(wake_count_), 0);
 }
@@ -126,6 +142,9 @@ void UringEventLoop::run() {
     const Instant due_time = std::min(wake_time, timers_.get_next_deadline());
     get_stall_detector().begin_iteration(due_time);
     ring_->deliver_completions();
+    if (last_posted_ != nullptr) {
+      collect_posted_callbacks();
+    }
     run_callbacks(completions_);
     run_expired_timers(start_time);
     while (!deferred_.empty()) {
@@ -154,7 +173,7 @@ Instant UringEventLoop::wait_for_events() {
     if (ring_->has_queued_entries() || ring_->has_pending_events()) {
       ring_->submit_and_wait(0s);
     }
-    if (!ring_->has_pending_events() && get_time() < deadline) {
+    if (!has_pending_events() && get_time() < deadline) {
       completions_.push_back(std::move(idle_callbacks_.front()));
       idle_callbacks_.pop_front();
     }
@@ -164,13 +183,27 @@ Instant UringEventLoop::wait_for_events() {
     poll_for_events(now, deadline);
   }
   const Instant poll_end_time = get_time();
-  const bool has_events = ring_->has_pending_events();
-  if (!ring_->has_completions()) {
-    ring_->submit_and_wait(deadline - poll_end_time);
+  const bool has_events = has_pending_events();
+  if (!has_events) {
+    sleep_until_event(deadline - poll_end_time);
+  } else if (!ring_->has_completions() &&
+             (ring_->has_pending_events() || ring_->has_queued_entries())) {
+    ring_->submit_and_wait(0s);
   }
   const Instant end_time = get_time();
   poll_policy_.record_wait(end_time - now);
   return has_events ? poll_end_time : end_time;
+}
+
+bool UringEventLoop::has_pending_events() const {
+  return ring_->has_pending_events() || last_posted_ != nullptr;
+}
+
+// post() accesses the same two atomics in the opposite order, so one side sees the other's store.
+void UringEventLoop::sleep_until_event(Duration timeout) {
+  is_sleeping_ = true;
+  ring_->submit_and_wait(last_posted_ == nullptr ? timeout : 0s);
+  is_sleeping_ = false;
 }
 
 void UringEventLoop::poll_for_events(Instant start_time, Instant deadline) {
@@ -178,8 +211,7 @@ void UringEventLoop::poll_for_events(Instant start_time, Instant deadline) {
     ring_->submit_and_wait(0s);
   }
   Instant now = get_time();
-  while (!ring_->has_pending_events() && now < deadline &&
-         poll_policy_.should_poll(start_time, now)) {
+  while (!has_pending_events() && now < deadline && poll_policy_.should_poll(start_time, now)) {
     sched_yield();  // The thread that would produce the event may need this core.
     const Instant yield_time = std::exchange(now, get_time());
     poll_policy_.record_yield(yield_time, now);
@@ -187,7 +219,7 @@ void UringEventLoop::poll_for_events(Instant start_time, Instant deadline) {
 }
 
 void UringEventLoop::run_expired_timers(Instant now) {
-  if (timers_.get_next_deadline() < now - kLateTimerThreshold && ring_->has_pending_events() &&
+  if (timers_.get_next_deadline() < now - kLateTimerThreshold && has_pending_events() &&
       timer_postponement_count_++ < kMaxTimerPostponements) {
     return;
   }

@@ -13,6 +13,7 @@
 namespace steadydisk {
 
 class Ring;
+class SendOffloader;
 
 struct EventLoopOptions {
   // The longest time for which the loop polls for completions before it sleeps. Zero never polls.
@@ -40,8 +41,11 @@ class UringEventLoop final : public EventLoop {
   void stop() { is_stop_requested_ = true; }
   // Makes SIGTERM and SIGINT call stop(). At most one loop in a process may use it.
   void stop_on_termination_signals();
+  // For the sockets that were accepted on a Unix address. It must exist whenever the loop runs.
+  void set_send_offloader(SendOffloader& offloader) { send_offloader_ = &offloader; }
 
-  Instant get_time() const override { return std::chrono::steady_clock::now(); }
+  // It lags steady_clock by up to 2 us.
+  Instant get_time() const override;
   std::chrono::system_clock::time_point get_wall_time() const override {
     return std::chrono::system_clock::now();
   }
@@ -57,6 +61,7 @@ class UringEventLoop final : public EventLoop {
   // For the I/O classes of this directory.
   const EventLoopOptions& get_options() const { return options_; }
   Ring& get_ring() { return *ring_; }
+  SendOffloader* get_send_offloader() { return send_offloader_; }
   // Runs `callback` after the deferred callbacks, so that it submits everything they queued.
   void defer_submission(Callback<> callback) { submissions_.push_back(std::move(callback)); }
   // Delivers the result of an operation that needed no waiting, in this iteration or the next.
@@ -72,6 +77,8 @@ class UringEventLoop final : public EventLoop {
 
   // Returns when the thread stopped being idle. The kernel's receives are not idle time.
   Instant wait_for_events();
+  bool has_pending_events() const;
+  void sleep_until_event(Duration timeout);
   void poll_for_events(Instant start_time, Instant deadline);
   void run_expired_timers(Instant now);
   void run_callbacks(std::vector<Callback<>>& queue);
@@ -81,6 +88,7 @@ class UringEventLoop final : public EventLoop {
   EventLoopOptions options_;
   PollPolicy poll_policy_;
   std::unique_ptr<Ring> ring_;
+  SendOffloader* send_offloader_ = nullptr;
   TimerQueue timers_;
   std::vector<Callback<>> completions_;
   std::vector<Callback<>> deferred_;
@@ -93,7 +101,9 @@ class UringEventLoop final : public EventLoop {
 
   int wake_descriptor_;  // An eventfd.
   uint64_t wake_count_ = 0;
-  std::atomic<PostedCallback*> last_posted_ = nullptr;
+  // Other threads write this cache line.
+  alignas(64) std::atomic<PostedCallback*> last_posted_ = nullptr;
+  std::atomic<bool> is_sleeping_ = false;
   std::atomic<int> running_post_count_ = 0;
 };
 
