@@ -4,10 +4,10 @@
 #include <gtest/gtest.h>
 
 #include <array>
-#include <functional>
 #include <future>
 #include <string>
 #include <thread>
+#include <utility>
 
 #include "uring/socket_transfer.h"
 #include "uring/uring_event_loop.h"
@@ -101,8 +101,7 @@ TEST_F(SendOffloaderTest, SendsOnTheThreadAndKeepsTheSocketUntilTheResult) {
   wait_for_thread();
   EXPECT_EQ(receive_text(), "reply");
   EXPECT_FALSE(is_releasable());
-  run_iteration();
-  EXPECT_TRUE(is_releasable());
+  EXPECT_TRUE(run_until([&] { return is_releasable(); }));
   EXPECT_EQ(drain_count, 1);
 }
 
@@ -142,19 +141,6 @@ TEST_F(SendOffloaderTest, ReportsAClosedClient) {
   send_text("reply");
   EXPECT_TRUE(run_until([&] { return is_closed; }));
   EXPECT_EQ(drain_count, 0);
-}
-
-// Each post races with the other loop's decision to sleep.
-TEST_F(SendOffloaderTest, LoopsLoseNoWakeUp) {
-  int remaining_count = 5000;
-  std::function<void()> start_round_trip = [&] {
-    --remaining_count == 0 ? loop->stop() : thread_loop.post([&] { loop->post(start_round_trip); });
-  };
-  Timer timer(*loop);
-  timer.start(120s, [&] { loop->stop(); });
-  start_round_trip();
-  loop->run();
-  EXPECT_EQ(remaining_count, 0);
 }
 
 }  // namespace

@@ -105,7 +105,7 @@ void UringEventLoop::post(Callback<> callback) {
   while (!last_posted_.compare_exchange_weak(previous, posted)) {
     posted->previous = previous;
   }
-  if (previous == nullptr && is_sleeping_) {
+  if (previous == nullptr) {
     eventfd_write(wake_descriptor_, 1);
   }
   --running_post_count_;
@@ -126,6 +126,7 @@ void UringEventLoop::read_wake_descriptor() {
     if (handles_signals_ && has_termination_signal.exchange(false)) {
       stop();
     }
+    collect_posted_callbacks();
   });
   io_uring_prep_read(entry, wake_descriptor_, &wake_count_, sizeof(wake_count_), 0);
 }
@@ -142,9 +143,6 @@ void UringEventLoop::run() {
     const Instant due_time = std::min(wake_time, timers_.get_next_deadline());
     get_stall_detector().begin_iteration(due_time);
     ring_->deliver_completions();
-    if (last_posted_ != nullptr) {
-      collect_posted_callbacks();
-    }
     run_callbacks(completions_);
     run_expired_timers(start_time);
     while (!deferred_.empty()) {
@@ -173,7 +171,7 @@ Instant UringEventLoop::wait_for_events() {
     if (ring_->has_queued_entries() || ring_->has_pending_events()) {
       ring_->submit_and_wait(0s);
     }
-    if (!has_pending_events() && get_time() < deadline) {
+    if (!ring_->has_pending_events() && get_time() < deadline) {
       completions_.push_back(std::move(idle_callbacks_.front()));
       idle_callbacks_.pop_front();
     }
@@ -183,27 +181,13 @@ Instant UringEventLoop::wait_for_events() {
     poll_for_events(now, deadline);
   }
   const Instant poll_end_time = get_time();
-  const bool has_events = has_pending_events();
-  if (!has_events) {
-    sleep_until_event(deadline - poll_end_time);
-  } else if (!ring_->has_completions() &&
-             (ring_->has_pending_events() || ring_->has_queued_entries())) {
-    ring_->submit_and_wait(0s);
+  const bool has_events = ring_->has_pending_events();
+  if (!ring_->has_completions()) {
+    ring_->submit_and_wait(deadline - poll_end_time);
   }
   const Instant end_time = get_time();
   poll_policy_.record_wait(end_time - now);
   return has_events ? poll_end_time : end_time;
-}
-
-bool UringEventLoop::has_pending_events() const {
-  return ring_->has_pending_events() || last_posted_ != nullptr;
-}
-
-// post() accesses the same two atomics in the opposite order, so one side sees the other's store.
-void UringEventLoop::sleep_until_event(Duration timeout) {
-  is_sleeping_ = true;
-  ring_->submit_and_wait(last_posted_ == nullptr ? timeout : 0s);
-  is_sleeping_ = false;
 }
 
 void UringEventLoop::poll_for_events(Instant start_time, Instant deadline) {
@@ -211,7 +195,8 @@ void UringEventLoop::poll_for_events(Instant start_time, Instant deadline) {
     ring_->submit_and_wait(0s);
   }
   Instant now = get_time();
-  while (!has_pending_events() && now < deadline && poll_policy_.should_poll(start_time, now)) {
+  while (!ring_->has_pending_events() && now < deadline &&
+         poll_policy_.should_poll(start_time, now)) {
     sched_yield();  // The thread that would produce the event may need this core.
     const Instant yield_time = std::exchange(now, get_time());
     poll_policy_.record_yield(yield_time, now);
@@ -219,7 +204,7 @@ void UringEventLoop::poll_for_events(Instant start_time, Instant deadline) {
 }
 
 void UringEventLoop::run_expired_timers(Instant now) {
-  if (timers_.get_next_deadline() < now - kLateTimerThreshold && has_pending_events() &&
+  if (timers_.get_next_deadline() < now - kLateTimerThreshold && ring_->has_pending_events() &&
       timer_postponement_count_++ < kMaxTimerPostponements) {
     return;
   }

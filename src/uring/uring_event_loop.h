@@ -77,8 +77,6 @@ class UringEventLoop final : public EventLoop {
 
   // Returns when the thread stopped being idle. The kernel's receives are not idle time.
   Instant wait_for_events();
-  bool has_pending_events() const;
-  void sleep_until_event(Duration timeout);
   void poll_for_events(Instant start_time, Instant deadline);
   void run_expired_timers(Instant now);
   void run_callbacks(std::vector<Callback<>>& queue);
@@ -101,9 +99,7 @@ class UringEventLoop final : public EventLoop {
 
   int wake_descriptor_;  // An eventfd.
   uint64_t wake_count_ = 0;
-  // Other threads write this cache line.
-  alignas(64) std::atomic<PostedCallback*> last_posted_ = nullptr;
-  std::atomic<bool> is_sleeping_ = false;
+  std::atomic<PostedCallback*> last_posted_ = nullptr;
   std::atomic<int> running_post_count_ = 0;
 };
 
