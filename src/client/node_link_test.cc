@@ -78,6 +78,45 @@ TEST_F(LightlyLoadedLinkTest, UsesAThreadOnlyWhileTheLoopIsBusy) {
   EXPECT_FALSE(is_next_request_threaded());
 }
 
+class OffloadPolicyTest : public testing::Test {
+ protected:
+  // Runs iterations of 1 ms. Returns how many kinds of work are then offloaded.
+  int run_load(Duration duration, int requests_per_iteration, int busy_percent) {
+    for (const Instant end_time = now + duration; now < end_time;) {
+      now += 1ms;
+      process.get_stall_detector().record_iteration(now - busy_percent * 10us, now);
+      for (int index = 0; index < requests_per_iteration; ++index) {
+        threads.network.should_offload();
+      }
+    }
+    return (threads.network.should_offload() ? 1 : 0) +
+           (threads.network.should_offload_replies() ? 1 : 0);
+  }
+
+  SimulatedWorld world;
+  SimulatedProcess process{world, "client"};
+  SimulatedNetworkThreads threads{process, process, 1, {}};
+  Instant now = process.get_time();
+};
+
+TEST_F(OffloadPolicyTest, OffloadsRepliesLastAndTakesThemBackFirst) {
+  EXPECT_EQ(run_load(100ms, 10, 90), 0);
+  EXPECT_EQ(run_load(10ms, 10, 100), 1);
+  EXPECT_EQ(run_load(100ms, 10, 90), 1);
+  EXPECT_EQ(run_load(10ms, 10, 100), 2);
+  EXPECT_EQ(run_load(100ms, 10, 90), 2);
+  EXPECT_EQ(run_load(10ms, 10, 70), 1);
+  EXPECT_EQ(run_load(10ms, 10, 70), 0);
+  EXPECT_EQ(run_load(20ms, 10, 100), 2);
+  EXPECT_EQ(run_load(10ms, 10, 10), 0);
+}
+
+TEST_F(OffloadPolicyTest, ReactsSoonerAtAHighRequestRate) {
+  EXPECT_EQ(run_load(5ms, 10, 100), 0);
+  EXPECT_EQ(run_load(5ms, 10, 50), 0);
+  EXPECT_EQ(run_load(4ms, 150, 100), 2);
+}
+
 TEST_F(ThreadedLinkTest, IdleThreadRunsNothing) {
   EXPECT_TRUE(is_next_request_threaded());
   const size_t callback_count = thread.get_callback_count();

@@ -197,12 +197,18 @@ void ThreadedNetwork::update_offloading() {
       elapsed >= kUtilizationWindow ||
       (window_request_count_ >= kMaxWindowRequestCount && elapsed > 0s)) {
     const Duration busy_time = detector.get_busy_time() - window_start_busy_time_;
-    is_offloading_replies_ =
-        is_offloading_ &&
-        busy_time >= elapsed * (is_offloading_replies_ ? thresholds_.reply_stop_utilization
-                                                       : thresholds_.start_utilization);
-    is_offloading_ = busy_time >= elapsed * (is_offloading_ ? thresholds_.stop_utilization
-                                                            : thresholds_.start_utilization);
+    const bool is_saturated = busy_time >= elapsed * thresholds_.start_utilization;
+    const auto min_busy_time = elapsed * thresholds_.stop_utilization;
+    if (is_offloading_replies_) {
+      // Only an almost idle loop takes back both kinds of work at once.
+      is_offloading_replies_ = busy_time >= min_busy_time;
+      is_offloading_ = busy_time >= min_busy_time / 2;
+    } else if (is_offloading_) {
+      is_offloading_ = busy_time >= min_busy_time;
+      is_offloading_replies_ = is_offloading_ && is_saturated;
+    } else {
+      is_offloading_ = is_saturated;
+    }
     window_start_time_ += elapsed;
     window_start_busy_time_ += busy_time;
     window_request_count_ = 0;

@@ -13,12 +13,11 @@ struct NetworkThread {
   Network& network;
 };
 
-// Utilizations of the owning loop. Offloading halves it, so the second is below half of the first.
+// Utilizations of the owning loop. A loop below saturation must not keep polling threads busy, and
+// offloading lowers its utilization only a little, since its batches shrink.
 struct OffloadThresholds {
-  double start_utilization = 0.85;
-  double stop_utilization = 0.4;
-  // Replies are up to a third of the work that then remains.
-  double reply_stop_utilization = 0.55;
+  double start_utilization = 0.97;
+  double stop_utilization = 0.75;
 };
 
 // Opens connections whose system calls and TLS run on other threads. Their methods and handlers
