@@ -68,7 +68,7 @@ TEST_F(LightlyLoadedLinkTest, UsesAThreadOnlyWhileTheLoopIsBusy) {
   for (int index = 0; index < 2; ++index) {  // The first opens the connection.
     process.set_paused(true);
     process.defer([] {});
-    world.run_for(10s);
+    world.run_for(100s);
     process.set_paused(false);
     world.run_for(1ms);
     EXPECT_TRUE(is_next_request_threaded());

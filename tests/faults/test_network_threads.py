@@ -41,9 +41,12 @@ def test_reads_return_acknowledged_writes_through_a_node_failure(
 
         def deschedule_gateway() -> bool:
             # A descheduled loop counts as busy, so this also works on a fast machine.
-            os.kill(pid, signal.SIGSTOP)
-            time.sleep(0.1)
-            os.kill(pid, signal.SIGCONT)
+            # The long pauses start the offloading of requests and of replies, and the rest keep it.
+            for pause_seconds in [0.2] * 2 + [0.03] * 10:
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(pause_seconds)
+                os.kill(pid, signal.SIGCONT)
+                time.sleep(0.004)
             return load.done() or get_network_thread_ticks(pid) >= expected_ticks
 
         wait_until(deschedule_gateway, "the network threads to carry requests")
