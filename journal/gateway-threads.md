@@ -38,7 +38,7 @@ No boundary reaches 3× on one disk while the main thread keeps the NBD socket.
 - `ThreadedNetwork` relays a connection's bytes to a thread that does its system calls and TLS. Each direction posts one copy of an
   iteration's bytes. `EventLoop::post` is a compare-and-swap, and writes the eventfd only if the queue was empty. No `Buffer` crosses threads.
 - A `NodeLink` has a direct connection, and may have a threaded one. An `Exchange` selects one when it opens, and keeps it.
-- The gateway offloads after 10 ms in which its loop was 85% busy, and stops after 10 ms below 40%. A gateway that was never busy has no
+- The gateway offloads after 10 ms in which its loop was 85% busy, and stops after 10 ms below 40% ([since changed](#when-to-offload)). A gateway that was never busy has no
   threaded connection. A request never waits for one to open.
 - The failure detector's probes use the direct connection, so a stalled thread makes no node suspect. A silent threaded connection gets
   its own ping. If only the direct one answers within the probe timeout, about 3.5 ms in all, its exchanges are resent there. The first
@@ -80,5 +80,63 @@ The `storm` ranges overlap, so these runs show neither that it is worse nor that
 offload at times, and that their threads then poll.
 
 Not measured: a direct comparison with 0.2.1, one gateway with many disks, other thread counts and thresholds, and a profile with threads.
-The next step is the same relay for the NBD socket, which is over half of what the first profile leaves on the main thread. Its
-`peek_input` and `is_closed_by_peer` order an old connection's writes, and must stay synchronous.
+
+## Second pass
+
+### Profile with threads
+
+The release build with TLS, six nodes on tmpfs and 12 cores of a Zen 5 VM, whose other cores were compiling. Twelve disks at depth 32
+reached 143,000 IOPS, so a request cost the main thread 7 us. Of one profile:
+
+| Work | Percent |
+| --- | --- |
+| NBD replies in the kernel, with the client's wake-up | 13 |
+| `memmove` | 11 |
+| NBD requests in the kernel | 9 |
+| Clock reads | 8 |
+| `operator new` | 3 |
+| The rest, with no function of the gateway above 1.4 | 56 |
+
+The guess that the NBD socket is over half was wrong. Without any socket the limit is 1.3 times this rate, and without copies and clock
+reads 1.7 times. More needs the request queue and the group clients on several threads. A cache line takes 50 ns between some cores and
+230 ns between others, and separate runs of one binary differed by a factor of two or more.
+
+### Each change's own gain
+
+A temporary build switched variants every 100 ms under `bench load`, which verified every read. Thousands of IOPS, as the median of about
+nine intervals, in three runs. Each row adds one change.
+
+| | One disk, depth 256 | 48 disks, depth 4 | Median gain |
+| --- | --- | --- | --- |
+| Before | 132; 163; 127 | 95; 112; 98 | |
+| `post` skips the eventfd while the loop is awake. Not kept. | 131; 157; 133 | 98; 113; 96 | 0% |
+| A thread sends the NBD replies | 150; 177; 142 | 114; 123; 113 | 14% |
+| The clock is cached for 4,096 cycles | 157; 185; 138 | 114; 132; 121 | 5% |
+| Network threads read a write's payload in place | 165; 203; 136 | 119; 137; 125 | 4% |
+
+Three noisier runs left out one change at a time. The reply thread then gained 8%, the clock 5% and the payloads 3%, and the first row
+again nothing. The commit after the one that adds `uring/send_offloader.cc` removes it.
+
+**The reply thread owns no socket.** `SendOffloader` gives it only the `sendmsg` call. Queues, receives, `peek_input` and a reload's
+transfer stay synchronous on the main thread, and a socket is releasable only once the result is back. After 500 us the main thread claims the
+calls that have not begun, so a descheduled thread delays at most one socket. A relay of both directions would save at most 9% more, and was not built.
+
+### When to offload
+
+The thresholds of 85 and 40% assumed that offloading halves the utilization. At the storm's load it falls only from 65-85% to 58-71%. So
+one busy window started the threads for good, which cost 1 to 4.6 cores. The thresholds are now 97 and 75%. Replies follow only if the loop
+is still saturated, and return first. A window also ends after 256 exchanges, which is 2 ms of a burst instead of 10; that gain was not measured.
+
+### `hot` was limited by its dispatch window
+
+At 100,000 IOPS the main thread still polled, and the latest requests had the cause `volume_queue`. A flow may keep 4.5 reads queued, which at 70,000 a second
+is 64 us, less than the jitter. Six `nvme` nodes, one disk with 100,000 IOPS and 70% reads, and 5,000 IOPS on others. Write p50 / p99 in
+ms, from three alternating runs. In the third, the gateway's threads did not get whole cores.
+
+| | The disk | The others |
+| --- | --- | --- |
+| Before | 55 / 133; 94 / 126; 1,168 / 1,340 | 0.78 / 1.3; 0.84 / 2.4; 0.93 / 4.5 |
+| The changes above, with the old thresholds | 258 / 331; 153 / 248; 5.1 / 221 | 0.80 / 3.0; 0.80 / 4.4; 0.82 / 3.6 |
+| And 8 times the queued cost for small requests | 0.78 / 2.1; 0.80 / 7.2; 516 / 932 | 0.79 / 2.4; 0.78 / 2.9; 1.7 / 6.7 |
+
+The dispatcher grants that factor only to flows with a base load. Polling of vhost-user queues was not built.
