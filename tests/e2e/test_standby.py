@@ -236,6 +236,10 @@ def test_catalog_restore_does_not_overwrite_a_promoted_volume(sites):
     b.run_command("standby", "resume", "following")
     sites.create_backup("third", *volumes)
     sites.wait_for_snapshot("following", "third")
-    b.run_command("standby", "remove", "promoted")
-    b.run_command("volume", "attach", "promoted", "--gateway", "gateway-0", "--forget-clients")
-    b.assert_contents("promoted", b"b" * MIB)
+    assert sites.get_standby("promoted")["source_snapshot"] == "first"
+
+    b.run_command("standby", "resume", "promoted")  # The operator's mistake.
+    sites.wait_for_snapshot("promoted", "third")
+    saved, = (f"promoted@{name}" for name in list_snapshots(b, "promoted") if "resumed" in name)
+    b.run_command("volume", "attach", saved, "--gateway", "gateway-0", "--forget-clients")
+    b.assert_contents(saved, b"b" * MIB)

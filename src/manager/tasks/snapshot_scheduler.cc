@@ -32,11 +32,6 @@ int64_t find_due_time(const proto::Schedule& schedule, int64_t now) {
   return now - (phase + interval) % interval;
 }
 
-std::string make_snapshot_name(const std::string& schedule_name, int64_t due_time) {
-  return schedule_name +
-         absl::FormatTime("-%Y%m%d-%H%M%S", absl::FromUnixSeconds(due_time), absl::UTCTimeZone());
-}
-
 Result<> validate_backup_settings(const JobContext& jobs, const proto::Schedule& schedule) {
   if (schedule.repository().empty() && schedule.backup_keep_count() == 0) {
     return {};
@@ -144,6 +139,11 @@ void add_name(const VolumeState& volume, const std::string& snapshot,
 }
 
 }  // namespace
+
+std::string make_snapshot_name(const std::string& prefix, int64_t unix_seconds) {
+  return prefix + absl::FormatTime("-%Y%m%d-%H%M%S", absl::FromUnixSeconds(unix_seconds),
+                                   absl::UTCTimeZone());
+}
 
 std::vector<VolumeState*> list_scheduled_volumes(const AdminContext& context,
                                                  const proto::Schedule& schedule) {

@@ -8,6 +8,9 @@
 
 namespace steadydisk {
 
+// PREFIX-YYYYMMDD-HHMMSS, in UTC.
+std::string make_snapshot_name(const std::string& prefix, int64_t unix_seconds);
+
 // Omits standby volumes, and those that have been deleted since the schedule was set.
 std::vector<VolumeState*> list_scheduled_volumes(const AdminContext& context,
                                                  const proto::Schedule& schedule);

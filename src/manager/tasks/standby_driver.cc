@@ -107,6 +107,8 @@ void StandbyDriver::start_due_steps() {
     if (const auto deletion = make_pending_snapshot_deletion(context_.state, entry.record);
         deletion.has_delete_snapshots()) {
       run_request(entry, deletion);
+    } else if (!entry.record.resume_snapshot().empty()) {
+      advance_resumption(entry);
     } else if (entry.record.state() == proto::Standby::DEMOTING) {
       advance_demotion(entry);
     } else if (entry.record.state() == proto::Standby::PROMOTING) {
@@ -172,31 +174,61 @@ Result<> StandbyDriver::record_cut(StandbyEntry& entry, const proto::Standby& ad
   return {};
 }
 
-void StandbyDriver::advance_demotion(StandbyEntry& entry) {
+bool StandbyDriver::save_contents(StandbyEntry& entry, const std::vector<std::string>& volumes,
+                                  const std::string& snapshot) {
   proto::AdminRequest creation;
   proto::AdminRequest protection;
-  proto::Standby record = entry.record;
-  for (StandbyMember& member : *record.mutable_members()) {
-    const VolumeState* volume = context_.state.find_volume(member.volume());
-    if (volume == nullptr || !volume->snapshots.contains(member.snapshot())) {
-      add_name(member.volume(), member.snapshot(), *creation.mutable_create_snapshots());
-      continue;
-    }
-    const proto::SnapshotRecord& snapshot = volume->snapshots.at(member.snapshot());
-    if (!snapshot.is_protected()) {
-      protection.mutable_protect_snapshots()->add_names(member.volume() + "@" + member.snapshot());
+  for (const std::string& name : volumes) {
+    const VolumeState* volume = context_.state.find_volume(name);
+    if (volume == nullptr || !volume->snapshots.contains(snapshot)) {
+      add_name(name, snapshot, *creation.mutable_create_snapshots());
+    } else if (!volume->snapshots.at(snapshot).is_protected()) {
+      protection.mutable_protect_snapshots()->add_names(fmt::format("{}@{}", name, snapshot));
       protection.mutable_protect_snapshots()->set_is_protected(true);
     }
-    member.set_identity(snapshot.identity());
-    member.set_demotion_epoch(snapshot.epoch());
-    record.set_cut_unix_seconds(snapshot.created_unix_seconds());
   }
-  if (creation.has_create_snapshots() || protection.has_protect_snapshots()) {
-    run_request(entry, creation.has_create_snapshots() ? creation : protection);
+  if (!creation.has_create_snapshots() && !protection.has_protect_snapshots()) {
+    return true;
+  }
+  run_request(entry, creation.has_create_snapshots() ? creation : protection);
+  return false;
+}
+
+// The volumes may have been promoted, written and snapshotted under a catalog that has been lost.
+void StandbyDriver::advance_resumption(StandbyEntry& entry) {
+  std::vector<std::string> volumes;
+  for (StandbyMember& member : *entry.record.mutable_members()) {
+    if (const VolumeState* volume = context_.state.find_volume(member.volume())) {
+      member.set_demotion_epoch(volume->record.snapshot_epoch());
+      // An unfinished import or revert has replaced the contents already.
+      if (!volume->record.has_import_state() && !volume->record.has_revert()) {
+        volumes.push_back(member.volume());
+      }
+    }
+  }
+  if (save_contents(entry, volumes, entry.record.resume_snapshot())) {
+    entry.record.clear_resume_snapshot();
+    context_.jobs->standbys.save_standby(entry);
+  }
+}
+
+void StandbyDriver::advance_demotion(StandbyEntry& entry) {
+  proto::Standby& record = entry.record;
+  std::vector<std::string> volumes;
+  for (const StandbyMember& member : record.members()) {
+    volumes.push_back(member.volume());
+  }
+  if (!save_contents(entry, volumes, record.members(0).snapshot())) {
     return;
   }
+  for (StandbyMember& member : *record.mutable_members()) {
+    const VolumeState& volume = *context_.state.find_volume(member.volume());
+    const proto::SnapshotRecord& snapshot = volume.snapshots.at(member.snapshot());
+    member.set_identity(snapshot.identity());
+    member.set_demotion_epoch(volume.record.snapshot_epoch());
+    record.set_cut_unix_seconds(snapshot.created_unix_seconds());
+  }
   record.set_state(proto::Standby::FOLLOWING);
-  entry.record = std::move(record);
   context_.jobs->standbys.save_standby(entry);
 }
 

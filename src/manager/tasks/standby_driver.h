@@ -18,6 +18,10 @@ class StandbyDriver {
   void start_due_steps();
   void start_update(StandbyEntry& entry);
   Result<> record_cut(StandbyEntry& entry, const proto::Standby& advanced) const;
+  // Returns true once each of `volumes` has the protected snapshot. Otherwise it starts a step.
+  bool save_contents(StandbyEntry& entry, const std::vector<std::string>& volumes,
+                     const std::string& snapshot);
+  void advance_resumption(StandbyEntry& entry);
   void advance_demotion(StandbyEntry& entry);
   void advance_promotion(StandbyEntry& entry);
   void run_request(StandbyEntry& entry, const proto::AdminRequest& request);

@@ -1,7 +1,5 @@
 #include "manager/tasks/standby_requests.h"
 
-#include <absl/time/time.h>
-
 #include <algorithm>
 #include <string>
 #include <vector>
@@ -12,6 +10,7 @@
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/listing.h"
+#include "manager/tasks/snapshot_scheduler.h"
 
 namespace steadydisk {
 namespace {
@@ -76,8 +75,7 @@ std::vector<proto::Standby> make_standbys(const AdminContext& context, const Cha
     standby.add_members()->set_volume(name);
   }
   const int64_t now = context.get_unix_seconds();
-  const std::string snapshot =
-      absl::FormatTime("demoted-%Y%m%d-%H%M%S", absl::FromUnixSeconds(now), absl::UTCTimeZone());
+  const std::string snapshot = make_snapshot_name("demoted", now);
   for (proto::Standby& standby : standbys) {
     standby.set_created_unix_seconds(now);
     for (proto::Standby::Member& member : *standby.mutable_members()) {
@@ -233,6 +231,10 @@ Result<> change_existing_standbys(JobContext& jobs, const Change& change, const 
     if (change.action() == Change::PROMOTE && entry->record.state() != proto::Standby::PROMOTING) {
       cancel_step(jobs.queue, *entry);
       entry->record.set_state(proto::Standby::PROMOTING);
+    }
+    if (entry->record.is_paused()) {
+      entry->record.set_resume_snapshot(
+          make_snapshot_name("resumed", jobs.leader.get_unix_seconds()));
     }
     entry->record.clear_is_paused();
     jobs.standbys.save_standby(*entry);
