@@ -1,6 +1,7 @@
 #include "repository/backup_writer.h"
 
 #include <array>
+#include <future>
 
 #include "repository/compaction.h"
 #include "repository/layer_reader.h"
@@ -72,8 +73,12 @@ class BackupWriter {
     Result<> result;
     if (inherited.size() < base_layers.size()) {
       LayerReader merged = make_base_reader(base_layers.subspan(inherited.size()));
-      result = write_layer([&](RunConsumer consumer) { return consume_runs(merged, consumer); },
-                           inherited);
+      const auto produce_runs = [&](RunConsumer consumer) {
+        return consume_runs(merged, [&](const BlockRun& run) {
+          return consumer(run).and_then([&] { return finish_upload(); });
+        });
+      };
+      result = write_layer(produce_runs, inherited);
     }
     return result.and_then([&] { return write_layer(changes, base_layers); })
         .and_then([&] { return extend_locks(); })
@@ -107,7 +112,9 @@ class BackupWriter {
       previous_end = end;
       return run.data.empty() ? add_zeros(run.blocks, older) : add_data(run, older);
     };
-    return produce_runs(add_valid_run).and_then([&] { return flush_pack(1); });
+    return produce_runs(add_valid_run).and_then([&] { return flush_pack(1); }).and_then([&] {
+      return finish_upload();
+    });
   }
 
   Result<> add_data(const BlockRun& run, LayerReader& older) {
@@ -128,7 +135,8 @@ class BackupWriter {
   Result<> add_zeros(Interval blocks, LayerReader& older) {
     Result<> result;
     while (result) {
-      const Result<std::optional<Interval>> data = older.find_data(blocks);
+      const Result<std::optional<Interval>> data =
+          finish_upload().and_then([&] { return older.find_data(blocks); });
       if (!data) {
         return tl::unexpected(data.error());
       }
@@ -149,9 +157,16 @@ class BackupWriter {
     Pack pack = builder_.finish_pack(request_.header.id, pack_count_++);
     pack.reference.retain_until_unix_seconds = get_pack_lock_end();
     manifest_.layers.back().push_back(pack.reference);
-    return store_.put_object(pack.reference.get_key(lineage_.get_name()), pack.bytes,
-                             get_pack_lock_end());
+    return finish_upload().map([&] {
+      upload_ = std::async([this, pack = std::move(pack)] {
+        return store_.put_object(pack.reference.get_key(lineage_.get_name()), pack.bytes,
+                                 get_pack_lock_end());
+      });
+    });
   }
+
+  // It must precede each other use of the store.
+  Result<> finish_upload() { return upload_.valid() ? upload_.get() : Result<>(); }
 
   Result<> extend_locks() {
     Result<> result;
@@ -183,6 +198,7 @@ class BackupWriter {
   Manifest manifest_;
   PackBuilder builder_;
   uint32_t pack_count_ = 0;
+  std::future<Result<>> upload_;  // Of the last pack, while the next one is being filled.
 };
 
 // A backup writes its manifest and then lists, and a prune writes a tombstone and then lists. So

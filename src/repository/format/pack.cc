@@ -38,6 +38,9 @@ bool PackReference::is_valid() const {
 void PackBuilder::add_data_block(uint64_t block, std::string_view data) {
   append_extent({block, block + 1}, /*is_zero=*/false);
   index_.block_hashes.push_back(compute_string_hash(data));
+  // Untouched pages cost nothing, whereas growth would copy the pack. The index needs far less than
+  // the extra 16th.
+  data_.reserve(size_t{kMaxPackEntryCount} * (kBlockSize + kBlockSize / 16));
   data_ += data;
   ++entry_count_;
 }
