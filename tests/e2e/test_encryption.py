@@ -1,30 +1,26 @@
 """Encrypted volumes, with a key file and with a real Vault."""
 
 import base64
-import contextlib
 import json
 import os
 import random
 import re
 import shutil
 import signal
-import ssl
 import subprocess
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Callable, Iterator
+from typing import Callable, Iterator
 
 import pytest
 
-from support.cluster import MIB, Cluster, assert_failure, run_steadydisk, wait_until
+from support.cluster import MIB, Cluster, assert_failure, run_steadydisk
 from support.s3 import enter_network_namespace
+from support.vault import VAULT_URL, Vault, run_vault, set_manager_settings
 
 MARKER = b"card=4111111111111111;"
 # Its last block is partial.
 SIZE_BYTES = MIB + 1536
-VAULT_TOKEN = "test-token-5d1e0c"
-VAULT_URL = "https://127.0.0.1:8200/v1"
 ClusterFactory = Callable[..., Cluster]
 
 
@@ -149,16 +145,6 @@ def test_no_file_has_plaintext_or_a_key(make_cluster: ClusterFactory, tmp_path: 
         "open_nbd", {"export": "db@second", "process_id": os.getpid(), "host": ""})
 
 
-def set_manager_settings(cluster: Cluster, name: str, **settings: object) -> None:
-    """Restarts one manager. The others keep their settings while they run."""
-    path = cluster.directory / "cluster.json"
-    manifest = json.loads(path.read_text())
-    manifest["manager_settings"] = {key: str(value) for key, value in settings.items()}
-    path.write_text(json.dumps(manifest))
-    cluster.kill_processes(name)
-    cluster.start_process(name)
-
-
 def test_wrong_key_files_lose_nothing(make_cluster: ClusterFactory, tmp_path: Path) -> None:
     cluster = make_cluster()
     start_encrypted_cluster(cluster, "--managers", 2)
@@ -216,45 +202,11 @@ def test_init_gives_every_manager_one_key_file(tmp_path: Path) -> None:
                for path in paths)
 
 
-class Vault:
-    def __init__(self, directory: Path, process: subprocess.Popen[bytes]) -> None:
-        self.ca_file = directory / "vault-ca.pem"
-        self.process = process
-
-    def post_request(self, path: str, **body: object) -> Any:
-        request = urllib.request.Request(
-            f"{VAULT_URL}/{path}", json.dumps(body).encode(), {"X-Vault-Token": VAULT_TOKEN})
-        opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}),
-            urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.ca_file)))
-        with opener.open(request) as response:
-            return json.loads(response.read() or "{}")
-
-    def try_mount_engine(self) -> bool:
-        assert self.process.poll() is None
-        with contextlib.suppress(OSError):
-            self.post_request("sys/mounts/transit", type="transit")
-            return True
-        return False
-
-
 @pytest.fixture
 def vault(tmp_path: Path) -> Iterator[Vault]:
     """The test runs in its network namespace."""
-    binary = os.environ.get("STEADYDISK_VAULT_BINARY")
-    if not binary:
-        pytest.skip("this test needs STEADYDISK_VAULT_BINARY")
-    command = [binary, "server", "-dev-tls", f"-dev-tls-cert-dir={tmp_path}", "-dev-no-store-token",
-               "-dev-listen-address=127.0.0.1:8200", f"-dev-root-token-id={VAULT_TOKEN}"]
-    environment = {"HOME": str(tmp_path), "AWS_EC2_METADATA_DISABLED": "true"}
-    with enter_network_namespace(), subprocess.Popen(command, env=environment) as process:
-        try:
-            server = Vault(tmp_path, process)
-            wait_until(server.try_mount_engine, "Vault answers")
-            server.post_request("transit/keys/disks")
-            yield server
-        finally:
-            process.kill()
+    with enter_network_namespace(), run_vault(tmp_path) as server:
+        yield server
 
 
 def test_vault_encrypts_an_existing_cluster(vault: Vault, cluster: Cluster, tmp_path: Path) -> None:

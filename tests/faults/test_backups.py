@@ -9,11 +9,12 @@ import pytest
 
 from faults.checker import report_violations
 from faults.continuous import make_recorder
-from faults.history import SnapshotRead
+from faults.history import BLOCK_MAGIC, SnapshotRead
 from faults.injector import pause_processes
 from support.cluster import (MIB, Cluster, assert_failure, run_program, run_steadydisk,
                              wait_until)
 from support.s3 import SECRET_KEY, S3Server
+from support.vault import VAULT_TOKEN, VAULT_URL, Vault, run_vault, set_manager_settings
 
 MANAGERS = ["manager-0", "manager-1"]
 BALLAST_BYTES = 8 * MIB
@@ -26,9 +27,15 @@ def server(request: pytest.FixtureRequest, tmp_path: Any) -> Iterator[S3Server]:
         yield S3Server(stack, request.param, tmp_path / "s3")
 
 
-def start_site(cluster: Cluster) -> Cluster:
+def start_site(cluster: Cluster, vault: Vault) -> Cluster:
     run_steadydisk("cluster", "up", cluster.directory, "--nodes", 4, "--managers", len(MANAGERS),
                    "--workers", 2, "--capacity", "512MiB", "--tls")
+    token_file = cluster.directory / "token"
+    token_file.write_text(VAULT_TOKEN)
+    for name in MANAGERS:
+        set_manager_settings(cluster, name, vault_key_url=f"{VAULT_URL}/transit/keys/disks",
+                             vault_token_file=token_file, vault_ca_file=vault.ca_file)
+    cluster.resume_cluster()
     return cluster
 
 
@@ -49,7 +56,8 @@ def assert_no_secret(cluster: Cluster) -> None:
 @pytest.mark.parametrize("server", ["minio", "seaweedfs"], indirect=True)
 def test_backups_through_faults_restore_the_recorded_history_at_another_site(
         server, make_cluster, tmp_path):
-    source = start_site(make_cluster("source"))
+    vault = server.stack.enter_context(run_vault(tmp_path))
+    source = start_site(make_cluster("source"), vault)
     assert_failure(server.add_repository(source, "s3", secret_key="wrong", check=False), "403")
     server.add_repository(source, "s3", "--lock", "1d")
     assert_failure(server.add_repository(source, "s3", check=False), "pass --lock")
@@ -60,7 +68,7 @@ def test_backups_through_faults_restore_the_recorded_history_at_another_site(
                        "--consistency-group", recorder.group)
     source.run_command("volume", "attach", "ballast", "--gateway", "gateway-0")
     snapshots = []
-    target = start_site(make_cluster("target"))
+    target = start_site(make_cluster("target"), vault)
     server.add_repository(target, "direct", uses_relay=False)
     group_option = ("--consistency-group", recorder.group)
 
@@ -105,6 +113,8 @@ def test_backups_through_faults_restore_the_recorded_history_at_another_site(
     source.run_command("backup", "prune", "--keep", 1, "--repository", "s3")
     source.kill_processes(*source.get_pids())
     assert_no_secret(source)
+    assert run_program("grep", "--recursive", "--devices=skip", BLOCK_MAGIC.decode(),
+                       server.directory, check=False).returncode == 1
     source.stop_cluster()
     shutil.rmtree(source.directory)
 
