@@ -1,4 +1,5 @@
 #include "gateway/dispatch/dispatch_window.h"
+#include "gateway/dispatch/shared_window.h"
 #include "gateway/gateway_fixture.h"
 
 namespace steadydisk {
@@ -144,6 +145,36 @@ TEST_F(DispatchTest, RandomOverlappingWritesKeepTheirArrivalOrder) {
     }
     ASSERT_TRUE(read_sectors(0, 2 * kExtentSize) == expected) << "round=" << round;
   }
+}
+
+TEST_F(DispatchTest, BatchesKeepTheOrderOfOverlappingWritesBesideStalledVolumes) {
+  constexpr uint64_t kLastVolumeId = 2 + SharedWindow::kFlowCount;
+  for (uint64_t id = 2; id <= kLastVolumeId; ++id) {
+    add_volume(id);
+  }
+  publish_assignments();
+  refuse_requests<CommitRequest>(
+      Reason::kBusy, [](NodeId, const auto& request) { return request.header.group_id >= 2000; });
+  std::vector<std::unique_ptr<Volume>> stalled_volumes;
+  for (uint64_t id = 2; id <= kLastVolumeId; ++id) {
+    start_write(*stalled_volumes.emplace_back(open_volume(fmt::format("v{}", id))), 0, 2 << 20,
+                'x');
+  }
+  auto& random = world.get_random("test");
+  std::string expected(2 * kExtentSize / kSectorSize, '.');
+  std::vector<Future<void>> writes;
+  while (writes.size() < 600) {
+    const uint64_t sector_count = 1 + random.draw_below(writes.size() % 2 == 0 ? 256 : 16);
+    const uint64_t first_sector = random.draw_below(expected.size() - sector_count);
+    const auto fill = static_cast<char>('A' + writes.size() % 50);
+    expected.replace(first_sector, sector_count, sector_count, fill);
+    writes.push_back(
+        start_write(*volume, first_sector * kSectorSize, sector_count * kSectorSize, fill));
+  }
+  for (const auto& write : writes) {
+    ASSERT_TRUE(wait_for(write));
+  }
+  EXPECT_TRUE(read_sectors(0, 2 * kExtentSize) == expected);
 }
 
 TEST_F(DispatchTest, AppendsAndReadsDoNotWaitForOtherWrites) {

@@ -384,7 +384,7 @@ size_t RequestQueue::start_followers(Flow& flow, uint32_t group_index, size_t ma
   return total_cost;
 }
 
-void RequestQueue::start_span(Flow& flow, std::deque<WaitingRequest>::iterator waiting,
+void RequestQueue::start_span(Flow& flow, const std::deque<WaitingRequest>::iterator& waiting,
                               size_t cost) {
   const auto request = waiting->request;
   const Interval bytes = request->get_next_span();

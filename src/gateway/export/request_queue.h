@@ -142,7 +142,7 @@ class RequestQueue {
                                      const std::deque<WaitingRequest>::const_iterator& waiting);
   // Starts waiting requests of one group, within `max_cost`. Returns their cost.
   size_t start_followers(Flow& flow, uint32_t group_index, size_t max_cost);
-  void start_span(Flow& flow, std::deque<WaitingRequest>::iterator waiting, size_t cost);
+  void start_span(Flow& flow, const std::deque<WaitingRequest>::iterator& waiting, size_t cost);
   // `offset` is that of the span in the volume.
   void start_piece(std::list<Request>::iterator request, const GroupRange& group_range,
                    uint64_t offset, size_t cost);
