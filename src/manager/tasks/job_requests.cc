@@ -118,9 +118,10 @@ class SubmitTask final : public AdminTask {
       batch_id = queue.add_batch(get_job_kind(jobs.front()), get_subject());
     }
     const size_t end = std::min(jobs.size(), submitted_count + kJobsPerTask);
-    while (submitted_count < end) {
-      submit_job(*context_.jobs, std::move(jobs[submitted_count++]), batch_id);
+    for (size_t index = submitted_count; index < end; ++index) {
+      submit_job(*context_.jobs, std::move(jobs[index]), batch_id);
     }
+    submitted_count = end;
     context_.dispatcher->schedule_dispatch();
     is_sealing_ = batch_id != 0 && submitted_count == jobs.size();
     if (is_sealing_) {
