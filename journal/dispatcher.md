@@ -1,5 +1,7 @@
 # One dispatcher in the gateway
 
+[Base load](base-load.md) has since added a floor and a shared window.
+
 ## Problem
 
 Six limiters chose the next piece: two counts of pieces for each volume, a token bucket that called

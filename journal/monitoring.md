@@ -58,3 +58,17 @@ standby managers and etcd members, etcd's quota, two host labels on one address,
 administrators and of the exporter, and the authority's own expiry after 20 years.
 
 The three new rules have a `promtool` test with series on both sides of each threshold.
+
+## Counters for every volume
+
+libvirt has no statistics for a vhost-user disk, and the 16 ranked volumes do not show a given one.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| What does a gateway send? | Increments of whole seconds, for at most 256 active volumes in a heartbeat. A lost heartbeat loses its counts. | Totals restart with each gateway and migration, and need an entry for each idle volume. |
+| Which latency? | The sum, and the count above 10 ms. | A histogram multiplies the series by five. |
+| How does the exporter get them? | In pages of 1,000 volumes. | In the status, 50,000 would be one step of the manager's event loop. |
+| A first late write | `late_requests_total` exists from the attach, and the runbook uses it. | A zero for each cause is 19 more series for each volume. |
+
+With 5,000 attached volumes and clang -O1, a scrape took 0.13 s, had 3.2 MB, and added 32 MB to the exporter. 50,000 should cost ten times that; they were not run. The manager's
+cost for the increments was not measured.
