@@ -100,6 +100,16 @@ TEST_F(ReloadTest, PendingWriteOfAClosedConnectionMakesTheSuccessorFence) {
   EXPECT_EQ(read_sectors(0, kSectorSize), "b");
 }
 
+TEST_F(ReloadTest, VolumeWhoseAssignmentIsIncompleteDoesNotMove) {
+  proto::GroupChange& change = *assignments.add_group_changes();
+  change.set_volume_id(2);
+  *change.mutable_placement() = assignments.volumes(0).groups(0);
+  change.mutable_placement()->set_group_id(2000);
+  publish_assignments();
+  start_successor();
+  EXPECT_EQ(get_old_core().list_consistency_groups(), std::vector<reload::VolumeIds>{{1}});
+}
+
 TEST_F(ReloadTest, SnapshotClockMovesWithItsConsistencyGroup) {
   add_volume(2).set_consistency_group_id(1);
   add_volume(3);

@@ -13,6 +13,9 @@ std::vector<reload::VolumeIds> ExportTable::list_consistency_groups() const {
   std::vector<reload::VolumeIds> groups;
   std::map<uint64_t, size_t> indexes;  // By consistency_group_id.
   for (const auto& [volume_id, entry] : entries_) {
+    if (!entry.has_header()) {
+      continue;  // The state file lacks it, and so does the successor.
+    }
     const auto [index, is_new] =
         indexes.emplace(entry.get_header().consistency_group_id(), groups.size());
     (is_new ? groups.emplace_back() : groups[index->second]).insert(volume_id);
