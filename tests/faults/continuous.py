@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Collection
 
 from faults.checker import report_violations
-from faults.history import ANY_GATEWAY_PID, OK, Request, load_history
+from faults.history import ANY_GATEWAY_PID, BLOCK_MAGIC, OK, Request, load_history
 from faults.overlaps import OverlapInjector
 from faults.recorder import Recorder
 from faults.workload import WORKLOADS
@@ -28,10 +28,11 @@ def make_recorder(cluster: Cluster, history_path: Path, seed: int = 0,
 
 def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int,
                           kinds: Collection[str], profile: str = "none", tls: bool = False,
-                          workload: str = "mixed", uses_vhost_user: bool = False) -> bool:
+                          workload: str = "mixed", uses_vhost_user: bool = False,
+                          is_encrypted: bool = False) -> bool:
     """`kinds` is a subset of KINDS. A device can hang only with a `profile` other than "none"."""
-    cluster.start_cluster(
-        nodes=5, gateways=2, managers=2, capacity="384MiB", profile=profile, tls=tls)
+    cluster.start_cluster(nodes=5, gateways=2, managers=2, capacity="384MiB", profile=profile,
+                          tls=tls, is_encrypted=is_encrypted)
     history_path = cluster.directory / "history.jsonl"
     recorder = make_recorder(cluster, history_path, seed, workload)
     if uses_vhost_user:
@@ -39,6 +40,7 @@ def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int,
             process = cluster.get_processes()[name]
             recorder.vhost_user_directories[name] = process["vhost_user_directory"]
     injector = OverlapInjector(cluster, recorder, seed)
+    injector.is_encrypted = is_encrypted
     faults = injector.list_faults() if "faults" in kinds else []
     if "operations" in kinds:
         faults += injector.list_operations()
@@ -54,6 +56,10 @@ def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int,
             and event.outcome == OK for event in load_history(history_path))
         print(f"{vhost_user_reply_count=}")
         assert vhost_user_reply_count > 0
+    if is_encrypted:
+        for pattern in ("node-*/store.data", "repository/**/*.pack"):
+            for path in cluster.directory.glob(pattern):
+                assert BLOCK_MAGIC not in path.read_bytes(), f"{path} has plaintext"
     return report_violations(history_path)
 
 
@@ -65,6 +71,7 @@ def main() -> int:
     parser.add_argument("--kinds", nargs="+", choices=KINDS, default=KINDS)
     parser.add_argument("--device-profile", default="none", help="with nvme, devices also hang")
     parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--encrypt", action="store_true")
     parser.add_argument("--workload", choices=WORKLOADS, default="mixed")
     parser.add_argument("--vhost-user", action="store_true", help="for half of the clients")
     options = parser.parse_args()
@@ -72,7 +79,8 @@ def main() -> int:
     try:
         return 0 if run_continuous_faults(cluster, options.duration, options.seed, options.kinds,
                                           options.device_profile, options.tls,
-                                          options.workload, options.vhost_user) else 1
+                                          options.workload, options.vhost_user,
+                                          options.encrypt) else 1
     except Exception:
         print(cluster.run_command("status", "--json", check=False).stdout)
         raise

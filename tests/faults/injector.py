@@ -27,11 +27,17 @@ def pause_processes(cluster: Cluster, *names: str) -> Iterator[None]:
             cluster.signal_process(name, signal.SIGCONT)
 
 
-def corrupt_data_blocks(store_path: Path, count: int, generator: random.Random) -> int:
+def is_data_block(block: bytes, is_encrypted: bool) -> bool:
+    """Unlike metadata, ciphertext almost never has four consecutive zero bytes."""
+    return bytes(4) not in block if is_encrypted else block.startswith(BLOCK_MAGIC)
+
+
+def corrupt_data_blocks(store_path: Path, count: int, generator: random.Random,
+                        is_encrypted: bool = False) -> int:
     """Flips a bit in up to `count` stored copies of recorder blocks, and returns their number."""
     with store_path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as store:
         offsets = [offset for offset in range(0, len(store), BLOCK_SIZE)
-                   if store[offset:offset + len(BLOCK_MAGIC)] == BLOCK_MAGIC]
+                   if is_data_block(store[offset:offset + BLOCK_SIZE], is_encrypted)]
         offsets = generator.sample(offsets, min(count, len(offsets)))
         for offset in offsets:
             store[offset + generator.randrange(BLOCK_SIZE)] ^= 1 << generator.randrange(8)
@@ -46,6 +52,7 @@ class FaultInjector:
         self.cluster = cluster
         self.recorder = recorder
         self.random = random.Random(seed)
+        self.is_encrypted = False
         self.names = [name for name in cluster.get_processes() if not name.startswith("worker")]
         self.nodes = [name for name in self.names if name.startswith("node")]
 
@@ -131,7 +138,8 @@ class FaultInjector:
     def corrupt_disk(self) -> None:
         with self.damage_node() as (node, store_path):
             self.cluster.kill_processes(node)
-            count = corrupt_data_blocks(store_path, 100, random.Random(self.random.random()))
+            count = corrupt_data_blocks(store_path, 100, random.Random(self.random.random()),
+                                        self.is_encrypted)
             self.recorder.record_note(f"corrupted_block_count={count}")
 
     def list_faults(self) -> list[Fault]:

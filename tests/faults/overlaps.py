@@ -1,4 +1,4 @@
-"""Reloads and backups under recorded load, during faults and during other operations."""
+"""Reloads, backups and key rotations under recorded load, during faults and other operations."""
 
 import contextlib
 import os
@@ -130,9 +130,37 @@ class OverlapInjector(OperationInjector):
             self.delete_volume(target)
         recorder.retry_command("backup", "verify", *REPOSITORY_OPTION)
 
+    def add_key_rotations(self, operation: Fault) -> Fault:
+        def run_operation() -> None:
+            stopping = threading.Event()
+
+            def rotate_keys() -> None:
+                while not stopping.wait(0.5):
+                    self.recorder.try_command("key", "rotate")
+            task = self.recorder.executor.submit(rotate_keys)
+            try:
+                operation()
+            finally:
+                stopping.set()
+            task.result()
+            status = self.recorder.retry_command("key", "rotate")
+            assert [key["id"] for key in status["wrapping_keys"]] == [
+                status["current_wrapping_key"]], status
+        run_operation.__name__ = f"{operation.__name__} during key rotations"
+        return run_operation
+
     def list_overlaps(self) -> list[Fault]:
-        return [self.interrupt_reloads, self.back_up_and_restore, *map(self.add_reloads, (
+        rotations = map(self.add_key_rotations, (
+            self.kill_all_processes, self.fail_over_managers, self.restore_old_catalog,
+            self.export_and_import_snapshots, self.add_reloads(self.back_up_and_restore),
+            self.add_reloads(self.finish_migration)) if self.is_encrypted else ())
+        return [self.interrupt_reloads, self.back_up_and_restore, *rotations,
+                *map(self.add_reloads, self.list_reloadable_operations())]
+
+    def list_reloadable_operations(self) -> list[Fault]:
+        """Those that signal no gateway by its name."""
+        return [
             self.kill_some_processes, self.pause_some_processes, self.empty_disk,
             self.kill_node_without_control_plane, self.fence_hypervisor, self.renew_attachment,
             self.finish_migration, self.abort_migration, self.race_abort_with_handover,
-            self.clone_resize_and_revert))]
+            self.clone_resize_and_revert]

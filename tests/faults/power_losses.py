@@ -17,8 +17,15 @@ from faults.checker import report_violations
 from faults.continuous import make_recorder
 from faults.recorder import Recorder
 from faults.workload import WORKLOADS
-from support.cluster import BINARY, MIB, OLD_BINARY, run_steadydisk
+from support.cluster import BINARY, MIB, OLD_BINARY, run_program, run_steadydisk
 from support.process_cluster import ProcessCluster
+
+
+def erase_cached_keys(cluster: ProcessCluster) -> None:
+    """Removes the running gateway's System V segments, which a reboot would lose."""
+    for line in Path(f"/proc/{cluster.processes['gateway-0'].pid}/maps").read_text().splitlines():
+        if "/SYSV" in line:
+            run_program("ipcrm", "-m", line.split()[4])
 
 
 class PowerLossInjector:
@@ -35,6 +42,7 @@ class PowerLossInjector:
 
         Half of the time one node is paused just before, so that takeovers are in progress too.
         """
+        erase_cached_keys(self.cluster)
         if self.random.random() < 0.5:
             self.cluster.signal_process(self.random.choice(list(self.cluster.devices)),
                                         signal.SIGSTOP)
@@ -85,6 +93,7 @@ def parse_options(arguments: Sequence[object]) -> argparse.Namespace:
     parser.add_argument("--workload", choices=WORKLOADS, default="mixed")
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--capacity-mib", type=int, default=384)
+    parser.add_argument("--encrypt", action="store_true")
     parser.add_argument("--garble", action="store_true",
                         help="a power loss also destroys one sector of each unflushed write")
     parser.add_argument("--upgrade", action="store_true",
@@ -97,8 +106,11 @@ def run_power_losses(cluster: ProcessCluster, options: argparse.Namespace) -> bo
     daemons = ["manager-0", "gateway-0", *(f"node-{index}" for index in range(options.nodes))]
     mixed_count = options.count // 2 if options.upgrade else 0
     cluster.binaries = dict.fromkeys(daemons, OLD_BINARY if options.upgrade else BINARY)
-    cluster.start_cluster(nodes=options.nodes, capacity_bytes=options.capacity_mib * MIB,
-                          has_fault_device=True)
+    manager_settings = {"key_directory": cluster.directory / "keys"} if options.encrypt else {}
+    if options.encrypt:
+        run_steadydisk("key", "init", manager_settings["key_directory"])
+    cluster.start_cluster(nodes=options.nodes, manager_settings=manager_settings,
+                          capacity_bytes=options.capacity_mib * MIB, has_fault_device=True)
     for device in cluster.devices.values():
         device.set_delay(0.0002)  # A store inlines no data on a device that takes under 100 us.
     recorder = make_recorder(cluster, options.history, options.seed, options.workload)
@@ -110,6 +122,7 @@ def run_power_losses(cluster: ProcessCluster, options: argparse.Namespace) -> bo
             injector.run_outage(("late", "present", "destroyed")[index % 3])
             if options.upgrade and index == mixed_count:
                 cluster.finalize_upgrade()
+    erase_cached_keys(cluster)
     print(f"unflushed_block_count={injector.unflushed_block_count}")
     return report_violations(options.history) and injector.unflushed_block_count > 0
 

@@ -70,11 +70,11 @@ class Cluster:
         self.config_path = self.directory / "client.toml"
 
     def start_cluster(self, nodes=4, gateways=1, managers=1, capacity="256MiB", profile="none",
-                      tls=False):
+                      tls=False, is_encrypted=False):
         run_steadydisk(
             "cluster", "up", self.directory, "--nodes", nodes, "--gateways", gateways,
             "--managers", managers, "--capacity", capacity, "--device-profile", profile,
-            *(["--tls"] if tls else []))
+            *(["--tls"] if tls else []), *(["--encrypt"] if is_encrypted else []))
 
     def resume_cluster(self):
         run_steadydisk("cluster", "up", self.directory)
