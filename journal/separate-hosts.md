@@ -13,3 +13,126 @@ Each was written before its cluster started.
 3. **Do 400 hosts with 12,000 disks carry 2 million verified IOPS through a storm, with a write p99 under 1.5 times idle and no
    live node declared down? Do they keep every acknowledged write through the loss of a rack and of all power?** The 64 hosts
    carried their share. They cannot show the cost of 400 peers, or one manager with 96,000 real groups.
+
+The answers: 23 MB/s for each survivor. 5,000 IOPS, limited by the network tunnel, and goodput holds. **No: 1 million IOPS held,
+and 1.6 million was the most completed.** The storm met its ratio at 540,000, and no byte was wrong.
+
+## Method
+
+A host is a VM with a node on its virtual disk, a gateway with 30 disks, and `bench load` on one thread. One more host only stores,
+and is destroyed. All links use TLS. [benchmarks.md](../docs/benchmarks.md#many-hosts) has the tools. Every figure is one run.
+
+The network is a software tunnel, one process on each host's own cores. The median connection's lowest round trip is 1.3 ms. The hypervisor stole
+0.3 to 0.8 of five cores on average, and up to 3 on single hosts. Processors differ by up to a factor of two. So half of all writes took over
+10 ms without any fault. **These runs say nothing about the limit of 10 ms, and their noise hides small effects of a storm.**
+
+The load generator dies in a power cut, so it logs its acknowledged writes to a mapped file. The same log, with times, bounds a snapshot's
+contents. The emulated cut kills the processes without closing connections, and drops the unsynced writes of etcd and the gateways. It keeps
+`O_DIRECT` writes, so it does not test the store's flushes.
+
+| Gateway | Dispatcher |
+| --- | --- |
+| Old | `87527965` |
+| Scaled | The old one, with `queued_cost` multiplied by base latency / 0.5 ms, from 1 to 8, for requests up to 16 KiB |
+| Base load | A draft of [base-load.md](base-load.md) without that factor, on `f8f25874` |
+
+The product has both changes since `75030b51`, with another form of the factor. **That combination has not run on separate hosts.**
+
+## 1. Six hosts: the rebuild
+
+Eight cores each, five old gateways at 5,000 IOPS, and no snapshot.
+
+| | Idle, 40 s | First 30 s | First 77 s | Whole rebuild |
+| --- | --- | --- | --- | --- |
+| MB/s for each survivor | | 28 | 27 | 23: 15.7 GB in 135 s |
+| Write p50 / p99, ms | 9.0 / 28.5 | 9.8 / 32.1 | | 12.4 / **14,100** |
+
+The last group was complete after about 145 s. The rate fell when one survivor lost 4.6 of its cores to the hypervisor. Its busiest disk then fell behind
+until the end of the run, well after the rebuild, and `bench load` aborted on a request of 60 s. A final scan of all disks was right.
+
+### A window took jitter for its own queue
+
+A window settles where rate x (latency - lowest latency) is 4.5 reads or 9 writes of 8 KiB. Here that difference was about 10 ms, whatever the flow sent. So a disk
+got about 500 reads a second, and the busiest is offered 530. One machine never showed it, since its jitter is a twentieth of that.
+
+## 2. 64 hosts: the load of a host
+
+1,920 disks, with 16 MiB used of each. Steps last 8 to 13 s. Rows with several values are separate runs.
+
+| Offered IOPS a host | Gateway | Completed | Write p50 / p99, ms | Cores of node, gateway, tunnel |
+| --- | --- | --- | --- | --- |
+| 1,000 | Old | All | 5.1 / 25 | 0.54, 0.46, 0.39, with polling |
+| 2,500 | Old | All | 12 / 49 | 0.47, 0.35, 0.52 |
+| 2,500 | Scaled | All | 14 / 60 | 0.46, 0.33, 0.51 |
+| 5,000 | Old, before and after the next three rows | 4,830; 4,580 | 37 / **4,600**; 51 / **6,200** | 0.55, 0.41, 0.62 |
+| 5,000 | Scaled | All | 46 / **136** | 0.56, 0.42, 0.63 |
+| 5,000 | Scaled, `network_threads = 0` | All | 35 / 111 | 0.55, 0.37, 0.62 |
+| 5,000 | Scaled, sockets asked for CUBIC instead of BBR | All | 41 / 154 | 0.56, 0.42, 0.63 |
+| Depth 8 on each disk | Old; scaled | 6,200; 5,650 | 47 / 102; 51 / 145 | 0.62, 0.42, 0.69 |
+| Depth 64 | Old | 7,900 | 239 / 1,113 | 0.78, 0.63, 0.85 |
+| 15,000, for 9 s | Scaled, CUBIC | 10,300 | A growing backlog | 0.78, 0.65, 0.78 |
+
+Goodput rises under overload, presumably because requests share packets again. No node was declared down, but 572 groups were degraded. Gateway threads and the
+congestion control made no difference beyond the spread. The sockets' actual algorithm was not checked.
+
+With scaled gateways, a storm at 320,000 IOPS had a write p99 of 136 ms against 125 idle, or 1.09. The loss of 8 hosts of one rack at 2,500 IOPS a host gave 1.06, and their return 1.27.
+After a power cut, all disks and snapshots were right.
+
+## 3. 400 hosts
+
+Ten racks, three control hosts of eight cores, and 12,000 disks of eight groups with 16 MiB used. Creating and attaching them, from all hosts at once, took under a minute.
+
+| Offered IOPS | Gateway | Completed | Write p50 / p99, ms | Cores of node, gateway, tunnel |
+| --- | --- | --- | --- | --- |
+| 540,000 | Base load | All | 12 / 93 | 0.43, 0.34, 0.52 |
+| 1 million, the first load | Base load | 98.5% | 65 / 8,800 | 0.48, 0.36, 0.64 |
+| 1 million, for 24 s | Scaled | All | 63 / 432 | 0.49, 0.36, 0.65 |
+| Depth 16 on each disk | Base load | 1.26 million | 163 / 920 | 0.59, 0.42, 0.80 |
+| 2 million, for 18 s | Scaled | **1.6 million** | A growing backlog | 0.68, 0.49, **0.91** |
+
+A step of 2 million with the base-load gateway completed about 3,400 IOPS a host, but a fifth of the hosts started it late. Release 0.1.0 collapsed at 800,000, on hosts of three cores.
+
+**The tunnel is the limit.** It is the only process near a whole core, and three quarters of the late writes have the cause `network` or `replication`. One host's profile, with 5,000 IOPS offered:
+
+| Percent of busy time | Kernel | User space |
+| --- | --- | --- |
+| Tunnel | 22 | 7 |
+| Node, without libraries | 11 | 7 |
+| Gateway, without libraries | 6 | 4 |
+| Load generator | 8 | 5 |
+| The virtual disk's kernel workers | Over 12 | |
+
+So reaching the [target for a node's cost](unbatched-cost.md) would save about 3% of a host's time, and none of the tunnel's. That work was not resumed.
+
+**Projection.** At 4,000 IOPS a host, a request cost the node 170 us and the gateway 120. At 5,000 that is 0.85 and 0.6 of a thread, so 2 million would fit without the tunnel, but with
+no headroom on such VMs. `steadydisk_cost_benchmark` gives about 160 us on a busy machine. The advice to stay below a third of the peak therefore needs faster cores, or two or three nodes on each host.
+
+### Faults at 1,350 IOPS a host, a third of the most completed
+
+| Phase | Write p50 / p99 / p99.9, ms | p99 / idle | Longest, s |
+| --- | --- | --- | --- |
+| Idle, 34 s | 11.7 / 93 / 239 | | 1.8 |
+| Storm, 83 s: a host is destroyed, 12,000 snapshots are taken and 12,000 deleted | 10.4 / 78 / 277 | 0.84 | 13 |
+| The next 16 s | 12.8 / 85 / 373 | | 14 |
+| Idle, 20 s | 12.8 / 90 / 254 | | 1.0 |
+| A rack of 40 hosts without power, 35 s. Their load ends too. | 13.2 / 118 / **4,200** | 1.30 | **24** |
+| Its return, 35 s | 10.7 / 93 / 2,500 | 1.03 | 17 |
+
+- The storm's ratio is below 1 because stolen time fell from 0.69 to 0.61 cores. Its intervals of 10 s have 67 to 90 ms.
+- The destroyed host's 1.9 GB were rebuilt within 4 s. The snapshots took 82 s, as paced, and 10 s without load.
+- No live node was seen down. That rests on `status` every 2.4 s, and on the manager's log, of which the part from the second overload until 10 s into the storm was not kept.
+- Every group had three copies 28 s after the rack's nodes had returned. During the outage, up to 9 groups had one complete copy, for about 10 s.
+- After the power cut, the cluster was `ok` 14 s after the daemons' start, and all 12,000 disks had been read after 20 s.
+- **No byte was wrong:** in any read under load, in those 201 GB, or in the 201 GB of all snapshots. Their bounds are 82 s apart, so 20 more snapshots of busy disks were taken singly in the storm. They were right too.
+
+## Open
+
+- **The longest writes** are backlogs of the busiest disk of a host that lost 1.7 to 3 cores: one host in the storm, and four in the rack's outage. That gateway lacked the factor.
+- **During the rack's outage and return, 121 of 360 gateways had a write above 1 s,** some with little stolen time. The cause is unknown.
+- **Jitter causes 700 takeovers a second,** and about 20 nodes are slow at any time. The leading manager used 0.3 of a core without load, 0.7 under it, and 0.95 after the rack's loss and return. All three include a `status`
+  every 2.4 s. Emulated hosts had suggested 0.15. A thousand such hosts would presumably saturate it.
+
+## Wrong guesses
+
+- The node's cost with many peers was expected to be the limit. It never used more than 0.8 of its thread on average.
+- Five cores were chosen to relieve the three of the last test. They stayed a third idle, since the tunnel did not use more than one.
