@@ -53,7 +53,7 @@ until the end of the run, well after the rebuild, and `bench load` aborted on a 
 ### A window took jitter for its own queue
 
 A window settles where rate x (latency - lowest latency) is 4.5 reads or 9 writes of 8 KiB. Here that difference was about 10 ms, whatever the flow sent. So a disk
-got about 500 reads a second, and the busiest is offered 530. One machine never showed it, since its jitter is a twentieth of that.
+got about 500 reads a second, and the busiest is offered 530. One machine never showed it, since its whole latency is under a millisecond.
 
 ## 2. 64 hosts: the load of a host
 
