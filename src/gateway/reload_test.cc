@@ -101,11 +101,13 @@ TEST_F(ReloadTest, PendingWriteOfAClosedConnectionMakesTheSuccessorFence) {
 }
 
 TEST_F(ReloadTest, VolumeWhoseAssignmentIsIncompleteDoesNotMove) {
-  proto::GroupChange& change = *assignments.add_group_changes();
+  proto::FromManager message;
+  proto::GroupChange& change = *message.mutable_assignment_update()->add_group_changes();
   change.set_volume_id(2);
   *change.mutable_placement() = assignments.volumes(0).groups(0);
   change.mutable_placement()->set_group_id(2000);
-  publish_assignments();
+  send_from_manager(message);
+  world.run_for(50ms);
   start_successor();
   EXPECT_EQ(get_old_core().list_consistency_groups(), std::vector<reload::VolumeIds>{{1}});
 }
