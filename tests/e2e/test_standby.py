@@ -163,7 +163,12 @@ def test_standby_refuses_changes_and_follows_resizes_and_gaps(sites):
     sites.create_backup("last", "disk")
     a.run_command("backup", "prune", "disk", "--keep", 1, *OFFSITE)
     assert_catches_up("last")
-    wait_until(lambda: list_snapshots(b, "disk") == ["last"], "the older snapshots are deleted")
+
+    trim_block(2)  # A full backup has no record of it.
+    a.run_command("snapshot", "create", "disk@full")
+    a.run_command("backup", "create", "disk@full", "--full", *OFFSITE)
+    assert_catches_up("full")
+    wait_until(lambda: list_snapshots(b, "disk") == ["full"], "the older snapshots are deleted")
 
 
 def test_late_backup_of_an_older_snapshot_moves_no_standby_back(sites):
