@@ -21,6 +21,7 @@ The guess was the cost of [inline writes](one-device-write.md), and it was wrong
 **The added cores are the [gateways' threads](gateway-threads.md).** A gateway's loop is 65 to 85% busy at this load, so one window above 85% starts the offloading. It is then 58 to 71% busy, not half as much,
 and never fell to the 40% that ended it. The threads took 0.7 to 4.7 cores. They lower the idle p99 and raise the rebuild's, so the ratio suffers twice. Switching them every 300 ms within one run made the nodes
 4 points busier, probably because fewer requests share a packet. The nodes are already 92 to 95% busy for 2 s after the second failure.
+Offloading now starts at 97% and ends below 75%. The idle phase then takes 20.1 to 20.2 cores, against 19.8 without threads.
 
 **Late writes with the cause `lost_connection`** are resends after a threaded connection was judged silent. No run without threads had one. In the traced runs, only phases with that
 verdict had such a retry.

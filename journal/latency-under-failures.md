@@ -66,3 +66,23 @@ The four late writes of the second run had the cause `lost_connection`, which we
 **A second failure is now worse than in 0.2.1.** In the two bad runs, the late writes waited for a primary's thread, or in a volume's queue. The same load takes 2 to 3 more cores, which leaves the
 survivors less idle time. Inline writes are a likely cause, since they write 1.7 times the device bytes, but no run has isolated them, and one run before them was as bad.
 Two changes are untested: counting the steps of single-copy groups against the ordinary rebuild floor, so that the two floors do not add up, and slowing snapshots while a late node's voters are replaced.
+
+The cause turned out to be the [gateways' threads](daemon-pinning.md), and that of the 62 ms a [refused takeover](bug-refused-takeover-waits.md).
+
+## The other scenarios, with both fixes
+
+One run each on a 32-core Zen 3 VM without stolen time, with a build that logged each loop's utilization. All but `failover` were pinned. Every byte read was right.
+
+| Scenario | Result | Target |
+| --- | --- | --- |
+| `failover`, median longest write: kill, pause, hang | 7.9, 6.6, 5.9 ms; the worst trials 10.5, 8.2, 17.8 | 10 |
+| `rack`, a rack stops, returns, and another stops: p99 / idle | 1.32, 1.05, 1.27 | 2 |
+| Their longest writes | 36, 20, 15 ms | 50 |
+| `rack`, one host of two nodes: p99 / idle | 1.69 | 2 |
+| Its longest write | **50.4 ms** | 50 |
+| `aged`, storm p99 / its own idle p99 of 1.55 ms | **1.78**, and 2.31 in the rebuild of 16 s | 1.25 times a fresh cluster's, which was not run |
+| `storm --load 2`, phases of 10 s: write p99, idle and storm | **14.8 and 12.2 s** | P5 |
+
+- **The host's outage** had 1,327 late writes, and its slowest came 0.13 to 0.22 s after the stop. Most waited for a primary's thread. The earlier run had 1.0 times idle and 16 ms. What occupied the threads was not traced.
+- **`aged`** had 483 late writes, with the slowest within 50 ms at 12.1 s, when several nodes' threads stalled for up to 20 ms. That was not traced either. Its nodes were 82 to 86% busy during the rebuild.
+- **Twice the load exceeds this machine.** The nodes' threads are 96 to 100% busy before any failure, and the late writes wait in their volumes' queues. A run before the new dispatcher had 12.6 and 12.0 s. Release 0.2.1 was not run at this load.
