@@ -82,6 +82,7 @@ def test_no_file_has_plaintext_or_a_key(make_cluster: ClusterFactory, tmp_path: 
     change_contents(cluster, "db", image, seed=1)
     run("snapshot", "create", "db@second")
     run("snapshot", "export", "db@first", tmp_path / "first.sdb")
+    (tmp_path / "backups").mkdir()
     run("repository", "add", "offsite", f"file://{tmp_path}/backups")
     run("backup", "create", "db@first", "--repository", "offsite")
 
@@ -152,6 +153,7 @@ def test_wrong_key_files_lose_nothing(make_cluster: ClusterFactory, tmp_path: Pa
     image = create_volume(cluster, "db")
     run("snapshot", "create", "db@s")
     run("snapshot", "export", "db@s", tmp_path / "s.sdb")
+    (tmp_path / "backups").mkdir()
     run("repository", "add", "offsite", f"file://{tmp_path}/backups")
     run("backup", "create", "db@s", "--repository", "offsite")
     keys = cluster.directory / "keys"
