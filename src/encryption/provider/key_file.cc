@@ -116,9 +116,10 @@ class KeyFileWrapper final : public KeyWrapper {
  private:
   using Keys = std::set<std::pair<uint32_t, std::string>>;  // With the numbers of their files.
 
-  // The result is not empty.
-  Result<Keys> read_keys() const {
+  // The result is not empty. A damaged file is no error if another has the key `sufficient_id`.
+  Result<Keys> read_keys(std::string_view sufficient_id = {}) const {
     Keys keys;
+    Result<> readable;
     std::error_code error;
     for (fs::directory_iterator entry(directory_, error);
          !error && entry != fs::directory_iterator(); entry.increment(error)) {
@@ -127,12 +128,19 @@ class KeyFileWrapper final : public KeyWrapper {
       }
       const Result<std::string> key = read_key_file(entry->path());
       if (!key) {
-        return tl::unexpected(key.error());
+        readable = tl::unexpected(key.error());
+        continue;
+      }
+      if (compute_key_id(*key) == sufficient_id) {
+        return Keys{{0, *key}};
       }
       const std::string name = entry->path().filename();
       uint32_t number = 0;
       std::from_chars(name.data(), name.data() + name.size(), number);
       keys.emplace(number, *key);
+    }
+    if (!readable) {
+      return tl::unexpected(readable.error());
     }
     if (error || keys.empty()) {
       return make_error(ErrorCode::kFailedPrecondition, "cannot use key_directory={}: {}",
@@ -143,7 +151,7 @@ class KeyFileWrapper final : public KeyWrapper {
 
   // An empty `id` selects the newest key.
   Result<std::string> read_key(std::string_view id) const {
-    return read_keys().and_then([&](const Keys& keys) -> Result<std::string> {
+    return read_keys(id).and_then([&](const Keys& keys) -> Result<std::string> {
       const auto key = std::find_if(keys.rbegin(), keys.rend(), [&](const auto& entry) {
         return id.empty() || compute_key_id(entry.second) == id;
       });

@@ -66,6 +66,12 @@ TEST_F(KeyFileTest, RefusesAndKeepsAMalformedOrPublicFile) {
   EXPECT_FALSE(wrapper_->describe_keys());
 }
 
+TEST_F(KeyFileTest, DamagedFileDoesNotHideAnIntactKey) {
+  ASSERT_TRUE(replace_file(directory_ + "/000010-b.key", "truncated"));
+  EXPECT_TRUE(wrapper_->unwrap_key(kCiphertext, kCheckValue));
+  EXPECT_FALSE(wrapper_->describe_keys());
+}
+
 TEST(VaultWrapperTest, SendsNoKeyOverANetworkWithoutTls) {
   const auto is_accepted = [](const std::string& origin) {
     return make_vault_wrapper({origin + "/v1/a/transit/keys/k", "token"}).has_value();

@@ -192,7 +192,8 @@ void GatewayController::advance_state() {
                 [this](const auto& entry) { return answer_release_request(entry.second); });
   state_file_.advance_saves();
   if (const uint64_t revision = state_file_.get_received_revision();
-      revision != 0 && revision == state_file_.get_applied_revision()) {
+      revision != 0 && revision == state_file_.get_applied_revision() &&
+      !state_file_.get_save_error()) {
     exports_.get_keys().erase_unused_keys();
   }
   heartbeats_.refresh_alarms();
