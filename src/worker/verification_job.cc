@@ -97,7 +97,10 @@ Result<> run_verification(Attempt& attempt) {
   if (attempt.result.totals().backup_count() == 0 && !is_sharded(job.selection())) {
     return tl::unexpected(explain_empty_listing(*listing, job.selection()));
   }
-  return check_keys(attempt, listing->backups);
+  return check_keys(attempt, listing->backups).map_error([&](Error error) {
+    attempt.result.clear_totals();
+    return error;
+  });
 }
 
 }  // namespace steadydisk::worker
