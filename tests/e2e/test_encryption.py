@@ -165,7 +165,8 @@ def test_wrong_key_files_lose_nothing(make_cluster: ClusterFactory, tmp_path: Pa
                     ["backup", "verify", "--repository", "offsite"],
                     ["backup", "restore", "db@s", "new", "--repository", "offsite"],
                     ["volume", "salvage", "db", "--output", tmp_path / "image"]):
-        assert_failure(run(*command, "--json", check=False), "lacks the wrapping key")
+        result = run(*command, check=False)
+        assert result.returncode == 1 and "lacks the wrapping key" in result.stderr, result
     assert "verified 0" in run("backup", "verify", "--repository", "offsite", check=False).stdout
     assert [volume["name"] for volume in cluster.query_json("volume", "list")] == ["db"]
     shutil.rmtree(keys)
