@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include "base/rare_path.h"
+#include "encryption/block_cipher.h"
 #include "sim/cluster/availability_checker.h"
 #include "sim/cluster/decision_checker.h"
 #include "sim/cluster/promise_checker.h"
@@ -17,6 +18,7 @@
 #include "sim/history/fencing_checker.h"
 #include "sim/history/integrity_checker.h"
 #include "sim/history/linearizability_checker.h"
+#include "sim/history/sector_pattern.h"
 #include "sim/history/snapshot_checker.h"
 #include "sim/history/standby_checker.h"
 #include "sim/restore_simulation.h"
@@ -26,6 +28,19 @@
 
 namespace steadydisk::sim {
 namespace {
+
+// The checkers and the damage injector find a write on the disks by its labels.
+void register_encrypted_write(KeyWrapper& wrapper, NodeHost& node, const CommitRequest& request) {
+  if (const StoredReplica* replica = node.find_replica(request.header.group_id)) {
+    const ReplicaLabel& label = replica->get_metadata().label;
+    const auto& mutation = std::get<Mutation>(request.operation);
+    const BlockCipher cipher(
+        wrapper.unwrap_key(label.wrapped_key, label.layout.key_check_value).value());
+    const uint64_t block =
+        label.layout.get_volume_block({label.group_index, mutation.blocks.first});
+    register_ciphertext(mutation.data, cipher.decrypt_blocks(block, mutation.data));
+  }
+}
 
 // Above the manager's member_timeout, its request_timeout and several scrub passes.
 constexpr Duration kHealTimeout = 90s;
@@ -77,6 +92,13 @@ class Simulation {
           [this, &node = *cluster_.get_nodes()[index]](const Message& message) {
             violations_.report(promise_checker_.check_sent_message(node.get_location(), message));
           });
+      if (cluster_.get_managers().front()->has_key_provider) {
+        NodeHost& node = *cluster_.get_nodes()[index];
+        node.get_frame_tap().set_commit_observer([this, &node](const CommitRequest& request) {
+          register_encrypted_write(cluster_.get_managers().front()->get_key_wrapper(), node,
+                                   request);
+        });
+      }
       cluster_.get_nodes()[index]->get_frame_tap().set_write_observer(
           [this](MessageType type, std::span<const std::byte> data) {
             if (type == get_message_type<CommitRequest>()) {

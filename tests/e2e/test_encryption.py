@@ -172,15 +172,14 @@ def test_wrong_key_files_lose_nothing(make_cluster: ClusterFactory, tmp_path: Pa
     shutil.rmtree(keys)
     shutil.copytree(key_copy, keys)
 
-    managers = cluster.get_status()["managers"]
-    standby = "manager-1" if managers[0]["name"] == "manager-0" else "manager-0"
-    set_manager_settings(cluster, standby, key_directory=key_copy)
+    set_manager_settings(cluster, "manager-1", key_directory=key_copy)
     old_id = cluster.query_json("key", "status")["current_wrapping_key"]
-    assert_failure(run("key", "rotate", check=False), standby, "copy")
+    assert_failure(run("key", "rotate", check=False), "manager-0", "manager-1", "copy")
     assert cluster.query_json("key", "status")["wrapping_keys"][0]["id"] == old_id
     shutil.copytree(keys, key_copy, dirs_exist_ok=True)
+    shutil.copytree(key_copy, keys, dirs_exist_ok=True)
     assert cluster.query_json("key", "rotate")["wrapping_keys"][0]["id"] != old_id
-    # Both managers now use the standby's files, and the gateway loses its key.
+    # Both managers now use the copied files, and the gateway loses its key.
     cluster.stop_cluster()
     shutil.rmtree(keys)
     cluster.resume_cluster()

@@ -90,6 +90,7 @@ class FrameTap::TappedConnection final : public Connection {
           log_frame();
         }
         if (write_size_ > 0) {
+          report_commit_request();
           tap_.on_write_(static_cast<MessageType>(frame_[kPrefixSize - 1]),
                          std::span(frame_).last(write_size_));
         }
@@ -115,6 +116,16 @@ class FrameTap::TappedConnection final : public Connection {
         type == get_message_type<SpareOffer>() || type == get_message_type<PartialEntry>();
     write_size_ = is_write && tap_.on_write_ ? header.payload_size : 0;
     tap_.on_message_(type);
+  }
+
+  void report_commit_request() const {
+    if (tap_.on_commit_ &&
+        static_cast<MessageType>(frame_[kPrefixSize - 1]) == get_message_type<CommitRequest>()) {
+      std::span<const std::byte> input = frame_;
+      if (Message message; FrameParser().parse_message(input, message).value_or(false)) {
+        tap_.on_commit_(std::get<CommitRequest>(message));
+      }
+    }
   }
 
   void log_frame() const {

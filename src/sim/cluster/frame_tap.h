@@ -32,6 +32,10 @@ class FrameTap final : public Network {
   void set_write_observer(Callback<MessageType, std::span<const std::byte>> observer) {
     on_write_ = std::move(observer);
   }
+  // Reports each received CommitRequest that has data, before the write observer does.
+  void set_commit_observer(Callback<const CommitRequest&> observer) {
+    on_commit_ = std::move(observer);
+  }
   // Reports each vote, append and reply to one that the process sends, unless it has a payload.
   void set_election_observer(Callback<const Message&> observer) {
     on_election_message_ = std::move(observer);
@@ -48,6 +52,7 @@ class FrameTap final : public Network {
   Random& random_;
   Callback<MessageType> on_message_;
   Callback<MessageType, std::span<const std::byte>> on_write_;
+  Callback<const CommitRequest&> on_commit_;
   Callback<const Message&> on_election_message_;
   double duplication_probability_ = 0;
 };

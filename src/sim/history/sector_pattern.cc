@@ -1,5 +1,7 @@
 #include "sim/history/sector_pattern.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <cstring>
 
@@ -12,6 +14,20 @@ using SectorWords = std::array<uint64_t, kSectorSize / sizeof(uint64_t)>;
 
 constexpr uint64_t kLabelMagic = 0x5ec70a1b;
 constexpr uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
+
+using LabelWords = std::array<uint64_t, 2>;
+
+// XTS encrypts each label by itself, as one 16-byte unit.
+absl::flat_hash_map<LabelWords, SectorLabel>& get_encrypted_labels() {
+  static absl::flat_hash_map<LabelWords, SectorLabel> labels;
+  return labels;
+}
+
+LabelWords read_label_words(std::span<const std::byte> bytes) {
+  LabelWords words{};
+  std::memcpy(words.data(), bytes.data(), sizeof(words));
+  return words;
+}
 
 SectorWords make_sector(WriteId id, SectorAddress sector) {
   SectorWords words;
@@ -51,10 +67,22 @@ Buffer encode_sectors(WriteId id, Interval sectors) {
 }
 
 SectorLabel decode_label(std::span<const std::byte> bytes) {
-  std::array<uint64_t, 2> words{};
-  std::memcpy(words.data(), bytes.data(), sizeof(words));
-  return words[0] >> 32 == kLabelMagic ? SectorLabel{static_cast<WriteId>(words[0]), words[1]}
-                                       : SectorLabel{};
+  const LabelWords words = read_label_words(bytes);
+  if (words[0] >> 32 == kLabelMagic) {
+    return {static_cast<WriteId>(words[0]), words[1]};
+  }
+  const auto& labels = get_encrypted_labels();
+  const auto entry = labels.empty() ? labels.end() : labels.find(words);
+  return entry == labels.end() ? SectorLabel{} : entry->second;
+}
+
+void register_ciphertext(const Buffer& ciphertext, const Buffer& plaintext) {
+  for (size_t sector_offset = 0; sector_offset < plaintext.size(); sector_offset += kSectorSize) {
+    for (const size_t offset : {sector_offset, sector_offset + sizeof(LabelWords)}) {
+      const SectorLabel label = decode_label(plaintext.get_bytes().subspan(offset));
+      get_encrypted_labels()[read_label_words(ciphertext.get_bytes().subspan(offset))] = label;
+    }
+  }
 }
 
 std::vector<WriteId> decode_sectors(const std::vector<Buffer>& buffers,

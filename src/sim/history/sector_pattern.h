@@ -16,6 +16,8 @@ struct SectorLabel {
 Buffer encode_sectors(WriteId id, Interval sectors);
 // Reads the start of one sector. The value is kCorruptValue if no label is there.
 SectorLabel decode_label(std::span<const std::byte> bytes);
+// Makes decode_label() recognize the labels of `plaintext` in `ciphertext`, from now on.
+void register_ciphertext(const Buffer& ciphertext, const Buffer& plaintext);
 // The value of each sector in the concatenation of `buffers`, after checking all its bytes.
 std::vector<WriteId> decode_sectors(const std::vector<Buffer>& buffers, SectorAddress first_sector);
 
