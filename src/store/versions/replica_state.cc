@@ -13,7 +13,7 @@ namespace steadydisk {
 namespace {
 
 // Upper bounds on the fixed parts of encoded records.
-constexpr size_t kReplicaImageBytes = 317;
+constexpr size_t kReplicaImageBytes = 337;
 constexpr size_t kPartialCopyImageBytes = 96;
 constexpr size_t kEntryImageBytes = 84;
 
@@ -98,12 +98,12 @@ VersionUsage ReplicaState::get_usage() const {
   VersionUsage usage = versions_.get_usage();
   usage.replace_part({}, tail_usage_);
   usage.replace_part({}, partial_copy_usage_);
-  size_t record_bytes = kReplicaImageBytes + get_image_bytes(applied_state_.head.membership) +
-                        get_image_bytes(applied_state_.head.catalog_mark) +
-                        get_image_bytes(applied_state_.head.fence) +
-                        get_history_bytes(applied_state_) + get_image_bytes(metadata_.gaps) +
-                        get_image_bytes(metadata_.fill.indexes) +
-                        get_image_bytes(metadata_.unrepaired_blocks);
+  size_t record_bytes =
+      kReplicaImageBytes + get_image_bytes(applied_state_.head.membership) +
+      get_image_bytes(applied_state_.head.catalog_mark) +
+      get_image_bytes(applied_state_.head.fence) + get_history_bytes(applied_state_) +
+      get_image_bytes(metadata_.gaps) + get_image_bytes(metadata_.fill.indexes) +
+      get_image_bytes(metadata_.unrepaired_blocks) + metadata_.label.wrapped_key.size();
   for (const DoubtfulWrite& write : applied_state_.head.doubtful_writes) {
     record_bytes += get_image_bytes(write.doubt);
   }

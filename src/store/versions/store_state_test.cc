@@ -300,6 +300,7 @@ TEST(ImageAccountTest, CoversAReplicaWithEveryOptionalField) {
       head.fence.handover_grant = 1;
     }
     replica.metadata.restart = RestartRecord{};
+    replica.metadata.label.wrapped_key.resize(133);
     StoreState state;
     EXPECT_GE(measure_slack_bytes(state, replica), 0) << "has_mark=" << has_mark;
   }
