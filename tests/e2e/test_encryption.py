@@ -14,7 +14,7 @@ from typing import Callable, Iterator
 
 import pytest
 
-from support.cluster import MIB, Cluster, assert_failure, run_steadydisk
+from support.cluster import MIB, Cluster, assert_failure, run_steadydisk, wait_until
 from support.s3 import enter_network_namespace
 from support.vault import VAULT_URL, Vault, run_vault, set_manager_settings
 
@@ -191,7 +191,8 @@ def test_wrong_key_files_lose_nothing(make_cluster: ClusterFactory, tmp_path: Pa
         cluster.start_process(name)
     assert_failure(run("cluster", "reload", cluster.directory, "gateway-0", check=False),
                    "not ready")
-    assert "key of volume db is missing" in cluster.get_status()["gateways"][0]["alarms"][0]
+    wait_until(lambda: "key of volume db is missing" in str(cluster.get_status()["gateways"]),
+               "the gateway has registered again, with its alarm")
     keys.rename(key_copy)
     cluster.assert_contents("db", image)
 
