@@ -49,6 +49,11 @@ The left column had 0.2 stolen cores, and the right one under 0.05.
 moved only the bytes of 183,000 IOPS at a p50 of 2 ms. The chosen 576 KiB aims at a p99 under a database's timeout. Both targets need base requests that overtake at the
 nodes: their own connections, and a journal that completes out of order. That was not built. The nodes are unchanged.
 
+## Result
+
+One `overload` at full size, with the dispatcher of `75030b51` on Zen 3, gave the quiet disks a write p50 / p99 of 0.62 / 2.30 ms when idle, 2.33 / 6.74 ms under overload, and 2.48 / 7.43 ms with
+a node dead. That is **2.9 times idle, against a target of 2**. Its goodput was not recorded. `storm --load 2` saturated the nodes there, and had a p99 of 12 to 15 s with and without this change.
+
 ## Other changes
 
 | Change | Measure | Before | After |

@@ -14,11 +14,11 @@ The flow periodically drains its queue, and the bound is the controller's equili
 
 ## Fix
 
-None has been tried. The means over longer windows have their own assertions.
+[A shallower probe and a smaller share](base-load.md#other-changes).
 
 ## Test
 
-`FairnessTest` and `LargeWriteFairnessTest` have the expected failures.
+`LargeWriteFairnessTest` asserts both targets in every window.
 
 ## Cost
 
