@@ -104,7 +104,7 @@ reads 1.7 times. More needs the request queue and the group clients on several t
 ### Each change's own gain
 
 A temporary build switched variants every 100 ms under `bench load`, which verified every read. Thousands of IOPS, as the median of about
-nine intervals, in three runs. Each row adds one change.
+nine intervals, in three runs. Each row adds one change. The thresholds were still 85 and 40%, and 55% to end the replies' offloading.
 
 | | One disk, depth 256 | 48 disks, depth 4 | Median gain |
 | --- | --- | --- | --- |
@@ -114,7 +114,7 @@ nine intervals, in three runs. Each row adds one change.
 | The clock is cached for 4,096 cycles | 157; 185; 138 | 114; 132; 121 | 5% |
 | Network threads read a write's payload in place | 165; 203; 136 | 119; 137; 125 | 4% |
 
-Three noisier runs left out one change at a time. The reply thread then gained 8%, the clock 5% and the payloads 3%, and the first row
+Three noisier runs left out one change at a time. The reply thread then gained 8%, the clock 4% and the payloads 3%, and the first row
 again nothing. The commit after the one that adds `uring/send_offloader.cc` removes it.
 
 **The reply thread owns no socket.** `SendOffloader` gives it only the `sendmsg` call. Queues, receives, `peek_input` and a reload's
@@ -126,10 +126,11 @@ calls that have not begun, so a descheduled thread delays at most one socket. A 
 The thresholds of 85 and 40% assumed that offloading halves the utilization. At the storm's load it falls only from 65-85% to 58-71%. So
 one busy window started the threads for good, which cost 1 to 4.6 cores. The thresholds are now 97 and 75%. Replies follow only if the loop
 is still saturated, and return first. A window also ends after 256 exchanges, which is 2 ms of a burst instead of 10; that gain was not measured.
+The idle phases of `rack` and `aged` then used 20.1 to 20.2 cores; `storm`'s had used 22 to 25 with the threads on.
 
 ### `hot` was limited by its dispatch window
 
-At 100,000 IOPS the main thread still polled, and the latest requests had the cause `volume_queue`. A flow may keep 4.5 reads queued, which at 70,000 a second
+At 100,000 IOPS the main thread still polled, and many late requests had the cause `volume_queue`. A flow may keep 4.5 reads queued, which at 70,000 a second
 is 64 us, less than the jitter. Six `nvme` nodes, one disk with 100,000 IOPS and 70% reads, and 5,000 IOPS on others. Write p50 / p99 in
 ms, from three alternating runs. In the third, the gateway's threads did not get whole cores.
 
@@ -139,4 +140,8 @@ ms, from three alternating runs. In the third, the gateway's threads did not get
 | The changes above, with the old thresholds | 258 / 331; 153 / 248; 5.1 / 221 | 0.80 / 3.0; 0.80 / 4.4; 0.82 / 3.6 |
 | And 8 times the queued cost for small requests | 0.78 / 2.1; 0.80 / 7.2; 516 / 932 | 0.79 / 2.4; 0.78 / 2.9; 1.7 / 6.7 |
 
-The dispatcher grants that factor only to flows with a base load. Polling of vhost-user queues was not built.
+The dispatcher grants that factor only to flows with a base load. The table's variant granted it to all, so a disk that falls far behind may
+still stay behind.
+
+Before this pass, one run each on 32 Zen 3 cores gave a write p50 / p99 of 3.4 / 192 ms in `burst` and 4.8 / 7.8 s in `hot`. **Neither was run
+afterwards,** nor were `speed` or a lightly loaded disk, so all three targets count as missed. Polling of vhost-user queues was not built.
