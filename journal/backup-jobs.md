@@ -24,6 +24,22 @@ Only the chosen options were built. The others were rejected by reasoning.
 **Job numbers.** A number is the attempt's id plus the lineage's offset. Each leadership skips a random 2^32 to 2^40 ids, so a restored catalog
 reissues none. But its ids can be lower than the lost catalog's, and the repository then fences the job. The worker reports the highest number, which becomes the offset.
 
+## Measurements
+
+No scenario has run at full size or on an idle machine, and `backup-fleet` only as a test at scale 0.01. These are single runs with TLS, on a machine that compilers
+saturated. The idle write p99 was 8 ms at scale 0.1 and 22 ms at 0.05, so the ratios establish little.
+
+| Scenario | Result | Target |
+| --- | --- | --- |
+| `backup --scale 0.1` | Write p99 2.3 times idle, and 3.5 times during the first backup | 1.25, missed |
+| The same | First backup 3.2 s. Largest standby lag 7.1 s, with a backup each 6 s. The worker used 0.35 cores. | 120 s and 60 s, at full size |
+| `backup --scale 0.05` | 5.0 and 6.5 times idle. The run then failed: the restores of its sample, 16 of 18 disks, filled the cluster. | |
+| `backup-speed --scale 0.25` | Backup 285 MB/s, export 461 MB/s | Equal, missed |
+| The same | Restore 268 MB/s, import 209 MB/s | Equal, met |
+
+A backup read nothing while it stored a pack, and grew each pack by reallocation. It now stores one pack while it fills the next, in a reserved buffer.
+The gain of neither change has been measured. In a local cluster the worker has the priority of the nodes, whereas its systemd unit has a tenth of their weight.
+
 ## Mistakes
 
 Independent reading and testing found these in the first version:

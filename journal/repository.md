@@ -103,7 +103,7 @@ reference, so a pack costs one request for each margin instead of one for each b
 
 ## Limits
 
-- A failed attempt starts again from its first block. Transfers within one backup are sequential.
+- A failed attempt starts again from its first block. A backup uploads one pack at a time.
 - Whoever can write to the bucket can hide a locked backup with a tombstone. Its objects remain, but no reader can ignore tombstones yet.
 - A prune needs space for its tombstones, so it fails in a completely full store.
 - An incremental backup inherits damage inside a pack of its base. Only a verification or a compaction finds that.
