@@ -53,6 +53,7 @@ nodes: their own connections, and a journal that completes out of order. That wa
 
 One `overload` at full size, with the dispatcher of `75030b51` on Zen 3, gave the quiet disks a write p50 / p99 of 0.62 / 2.30 ms when idle, 2.33 / 6.74 ms under overload, and 2.48 / 7.43 ms with
 a node dead. That is **2.9 times idle, against a target of 2**. Its goodput was not recorded. `storm --load 2` saturated the nodes there, and had a p99 of 12 to 15 s with and without this change.
+`database`, `neighbor`, `hot` and a pair of `storm` runs were not measured with the final design.
 
 ## Other changes
 
