@@ -379,3 +379,21 @@ overwriting blocks in doubt, and repeating a removal or deletion after a catalog
 
 No test covers that drain of a node without metadata space, the replacement of an etcd member after a `CORRUPT`
 alarm as opposed to its loss, or the hints for `smartctl`, `ethtool` and `systemctl`.
+
+## Release 0.3.0
+
+The recorder now overlaps faults with reloads, interrupted reloads, backups, prunes, restores and key rotations
+(`tests/faults/overlaps.py`). A seeded reload bug gave 1,933 violations. Both runs below used a `dev` build of a06ca267
+and encrypted volumes, on a loaded machine, once each.
+
+| Run | Acknowledged writes | Reads | Violations |
+| --- | --- | --- | --- |
+| `faults.continuous --duration 300 --seed 4101 --vhost-user --encrypt --tls --device-profile nvme`, 41 faults | 232,771 | 218,069 | 0 |
+| `faults.power_losses --count 50 --seed 4102 --encrypt`, NBD only | 119,581 | 110,764 | 0 |
+
+Of 45,400 new simulator seeds from 31000000, nearly all on commits before the freeze, five failed. Three were errors of
+the checkers, since corrected. Two are undiagnosed [known issues](../docs/known-issues.md): 31029082 and 31042665.
+Neither reports lost or wrong data, but a seed ends at its first violation.
+
+The records do not check P4 or P5, Vault, S3, QEMU, a reload through systemd, or standby volumes. After a reload the
+checker has the gateway's old process ID, which weakens its bound on unanswered writes.
