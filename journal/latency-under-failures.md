@@ -86,3 +86,46 @@ One run each on a 32-core Zen 3 VM without stolen time, with a build that logged
 - **The host's outage** had 1,327 late writes, and its slowest came 0.13 to 0.22 s after the stop. Most waited for a primary's thread. The earlier run had 1.0 times idle and 16 ms. What occupied the threads was not traced.
 - **`aged`** had 483 late writes, with the slowest within 50 ms at 12.1 s, when several nodes' threads stalled for up to 20 ms. That was not traced either. Its nodes were 82 to 86% busy during the rebuild.
 - **Twice the load exceeds this machine.** The nodes' threads are 96 to 100% busy before any failure, and the late writes wait in their volumes' queues. A run before the new dispatcher had 12.6 and 12.0 s. Release 0.2.1 was not run at this load.
+
+## Against 0.2.1, at `d2f57ea`
+
+Three alternating runs each at full size with TLS and `--no-baselines`, on a 32-core Zen 3 VM. **Both releases were [pinned](daemon-pinning.md)**, unlike in the comparison above. No phase lost over 0.01 cores, and every byte read was right.
+
+| `storm` | 0.2.1 | Now | Target |
+| --- | --- | --- | --- |
+| Idle write p50, ms | 1.01, 0.98, 1.06 | 0.69, 0.70, 0.80 | |
+| Idle write p99, ms | 1.74, 1.59, 1.84 | 1.37, 1.54, 1.82 | |
+| Storm write p99, ms | 2.00, 1.75, 2.15 | **1.80, 1.64, 1.75** | 0.7 times 0.2.1's; it is 0.88 |
+| Storm p99 / idle | 1.15, 1.10, 1.16 | **1.31**, 1.07, 0.97 | 1.15 |
+| Rebuild p99 / idle | 1.48, 1.17, 1.38 | **1.49**, 1.24, 1.24 | 1.25 |
+| Read p99 / idle | 1.10, 1.16, 1.15 | 1.23, 0.97, 0.83 | 1.25 |
+| Worst second / idle p99 | 4.08, 1.61, 1.59 | 1.75, 1.53, 1.74 | 2.5 |
+| Storm p99.99, ms | 12.1, 7.1, 6.7 | 4.7, **5.1, 8.8** | 5 |
+| Late writes per million, idle | 16, 5.6, 92 | 0, **22, 67** | 1, over six runs |
+| Late writes per million, storm | 195, 70, 79 | **4.4**, 0, **62** | 1, over six runs |
+| Late writes from the failure to the end of the rebuild | 176, 54, 55 | 0, 0, 0 | |
+| Rebuild, s | 7.2, 6.5, 7.3 | 8.8, 7.9, 8.1 | 15 |
+| Rebuild, MB/s per survivor | 38.2, 42.4, 37.4 | **31.1, 34.6, 33.9** | 35 |
+| Busy cores of the machine, idle phase | 20.0, 20.0, 19.9 | 20.1, 20.1, 20.2 | |
+| Takeovers in the idle phase, transfers included | 191, 522, 175 | 389, 527, 358 | |
+
+The two runs that meet the ratios had stalls in their idle phases, which flatter them. The run without such stalls misses both.
+
+**The largest remaining cause of late writes is `gateway_stall`**: 181 of the 188 that the gateways recorded, all outside the rebuild. Release 0.2.1 has it too, and so had a run without network threads.
+Whether the gateway or the VM stalls was not traced. Nor were these runs' idle takeovers, which are more than in the traced ones. The rebuild is 11% slower than in 0.2.1. Its rate follows the threads' idle time,
+of which inline writes probably take some.
+
+| With a second failure | 0.2.1 | Now | Now, unpinned | Target |
+| --- | --- | --- | --- | --- |
+| Storm write p99, ms | 2.28, 2.94, 2.55 | 2.44, 1.74, 2.45 | 3.17 | |
+| Storm p99 / idle | 1.29, 1.70, 1.46 | 1.47, 1.33, 1.62 | 2.40 | 3 |
+| Rebuild p99 / idle | 1.57, 2.07, 1.93 | 1.76, 1.51, 1.93 | 2.84 | 3 |
+| Longest write, ms | 26.1, 27.0, 27.7 | **20.6**, 10.2, 10.2 | 11.6 | 20 |
+| Late writes, of 900,000 | 104, 127, 157 | 1, 1, 1 | 4 | |
+| Late writes in the idle phase | 38, 0, 1 | 0, 0, 51 | 0 | |
+| Rebuild, s | 15.5, 16.6, 13.9 | 18.1, 16.1, 17.1 | 17.2 | |
+
+P5 holds again against the idle phase; the quiet baseline was not run. **Much of the gain in the ratio is the pinning's**: the one unpinned run has little margin, and equals the best at `39babf7`.
+Its longest write and its late writes show the product's own gain. The write of 20.6 ms waited for a device.
+
+One `storm --encrypt` in the same series had a write p99 of 1.45 ms both idle and in the storm, 7 and 0 late writes, and 37 MB/s. So any cost of encryption is within the spread of these runs.
