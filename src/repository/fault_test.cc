@@ -25,9 +25,11 @@ class Scheduler {
     for (size_t index = 0; index < jobs.size(); ++index) {
       unfinished_jobs_.push_back(index);
       threads.emplace_back([this, &jobs, index] {
-        const std::lock_guard lock(mutex_);
+        std::unique_lock lock(mutex_);
         wait_for_selection(index);
+        lock.unlock();  // A job also yields on its upload thread.
         jobs[index]();
+        lock.lock();
         std::erase(unfinished_jobs_, index);
         select_job();
       });
@@ -36,6 +38,7 @@ class Scheduler {
   }
 
   void yield_job() {
+    const std::lock_guard lock(mutex_);
     if (--remaining_step_count_ == 0) {
       const size_t index = current_job_;
       select_job();
