@@ -154,7 +154,7 @@ time on one complete copy. **C1 and R2 had stolen time (‡), and count neither 
   p99 rose from 4.0 to 4.9. More of its late writes waited for a device: 93 and 40, against 36 and 23.
 - **The cost of TLS was not measured.** C1's cluster without TLS lost 4.0 cores, and had a write p99 of 792 ms.
 
-`pacing` followed C2, and `failover` C3; [performance.md](../docs/performance.md) has both. `snapshots` was
+`pacing` followed C2, and `failover` C3; [performance.md](../docs/reference/performance.md) has both. `snapshots` was
 interrupted by the comparison's time limit after 156 s, and gave no report. `aged` and `storm-disk` did not run.
 
 ## With spare members
@@ -204,7 +204,7 @@ with the other four, also with TLS, and only one of its three runs counts. The j
 | Rebuild, s | 7.5 | 9.9 | ≤ 15 | 6.5 |
 | Rebuild, MB/s per survivor | 37 | **28** | ≥ 35 | 42 |
 
-Nearly all [late writes](../docs/latency.md#late-writes) waited for an election, which needs two devices. The quiet
+Nearly all [late writes](../docs/operations/latency.md#late-writes) waited for an election, which needs two devices. The quiet
 baseline, 1.55 ms, was measured once, and the worst rebuild interval is 1.67 times that. The one baseline without
 TLS had stolen time, so idle ≤ 1.15× no_tls is not judged; short runs gave **1.12 to 1.5×**. `storm --load 2`
 has no current run. P5 needs free cores.

@@ -5,7 +5,7 @@
 **Symptom.** The difference between two snapshots listed a block whose last write preceded both.
 
 **Cause.** The checker, and not the product. The fault `duplication` delivered that write's request again after a
-takeover and after the first snapshot, and the new primary stored it again, with the same contents. docs/backup.md allows
+takeover and after the first snapshot, and the new primary stored it again, with the same contents. docs/operations/backup.md allows
 a diff to list such a block, and so does the checker, for each write that a node has received twice. But the frame tap
 did not report the duplicates that it injects itself.
 

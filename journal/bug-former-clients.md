@@ -44,4 +44,4 @@ expiry would let a paused reader continue with another snapshot.
 
 **Cost.** A save of the state file for each client's first open and last close. A process that legitimately opens a
 later attachment after a gateway crash, and a TCP client that ended without `DISC`, need the confirmation.
-docs/attachments.md lists the clients that remain unrecognized.
+docs/internals/attachments.md lists the clients that remain unrecognized.

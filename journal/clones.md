@@ -56,7 +56,7 @@ node stops copying at 85%, below the level at which snapshots are refused, and t
 
 ## Results
 
-Measured on a shared machine, with the method in [docs/volumes.md](../docs/volumes.md#timings). A
+Measured on a shared machine, with the method in [docs/operations/volumes.md](../docs/operations/volumes.md#timings). A
 clone of 4 TiB answers its first read 127 ms after the command starts, and 1 GiB of data is copied to
 three members in 1.4 s when nothing else runs.
 

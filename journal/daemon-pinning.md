@@ -31,7 +31,7 @@ and no suspicion of a node. The counter lags, so it includes some transfers from
 
 ## Pinning
 
-The kernel wakes etcd's and the handshakes' threads on a polling daemon's CPU, although others are idle. Real hosts [reserve cores](../docs/sizing.md), so `storm`, `aged` and `rack` now do that too, for any `--program`.
+The kernel wakes etcd's and the handshakes' threads on a polling daemon's CPU, although others are idle. Real hosts [reserve cores](../docs/operations/sizing.md), so `storm`, `aged` and `rack` now do that too, for any `--program`.
 **That is a change of the measurement, and no gain of the product.** `--no-pinning` gives the former setup.
 
 The first version confined all threads of a node to its one CPU. The p99 then rose to 3 ms or more in the second in which the fills open their connections, against 1.9 to 2.0 ms with the handshakes elsewhere.

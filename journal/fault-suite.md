@@ -111,7 +111,7 @@ an idle cluster, each after one kind of change, found three defects in 623ae50:
 | --- | --- | --- |
 | Only a snapshot was deleted | The restore went unnoticed. The snapshot was listed and read as `EIO`. A revert to it did not end, and blocked the volume. | Fixed in 1a7356a |
 | A volume grew without new groups, and was snapshotted and detached | The recovered snapshot had the old size. | Fixed in 1a7356a |
-| An import was interrupted | The half-written volume can be attached. | Documented in `docs/disasters.md` |
+| An import was interrupted | The half-written volume can be attached. | Documented in `docs/operations/recovery.md` |
 
 ### A defect of the recorder
 
@@ -367,7 +367,7 @@ inserted in one build, each test failed, and none needed a change.
 
 ## Documented remedies
 
-Each action in `docs/runbook.md` and `docs/disasters.md` was matched with a test. Eleven had none: attaching a
+Each action in `docs/operations/runbook.md` and `docs/operations/recovery.md` was matched with a test. Eleven had none: attaching a
 fenced export again, putting back current disks, adding a node for a missing copy and for space, a disk in another
 machine, ending etcd's space alarm, retiring a manager, `node resume` of a stopped node, a larger memory budget,
 overwriting blocks in doubt, and repeating a removal or deletion after a catalog restore. Two texts were wrong:

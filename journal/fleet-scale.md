@@ -102,7 +102,7 @@ deletion could ride on the group's next snapshot. The spike at the start of the 
 
 ## Separate machines
 
-These runs are of release 0.1.0, and `docs/performance.md` of release 0.2.1 has their table. [separate-hosts.md](separate-hosts.md) has later ones. What else they showed:
+These runs are of release 0.1.0, and `docs/reference/performance.md` of release 0.2.1 has their table. [separate-hosts.md](separate-hosts.md) has later ones. What else they showed:
 
 - With a 3 ms round trip and 30 ms of jitter, a healthy 12-host cluster made 250 takeovers a second.
   After the timeouts began to follow overload ([failover.md](failover.md)), it made about 2.

@@ -25,7 +25,7 @@ Noisy runs had shown a rebuild p99 of 8.9 times idle with a second failure, and 
 **Gray.** Neither ratio recurred without stolen time, which supports the earlier guess of pauses of the machine. `status` named the causes after 1.1 and 1.5 s, and groups were degraded for 22 s.
 
 **Second failure.** The median write rose to 2 to 7 ms for 1.5 s, from the second node's replacements on, so the nodes' threads were saturated. Nine nodes then lead the groups of eleven, and three kinds of work do not yield to requests:
-the changes of voters, the last snapshot commits, and the [floor](../docs/pacing.md) of the groups with one complete copy. By calculation those are about 130 groups, whose 600 MB take 1.2 s at that floor, which matches. A profile at scale 0.2 showed only more
+the changes of voters, the last snapshot commits, and the [floor](../docs/internals/pacing.md) of the groups with one complete copy. By calculation those are about 130 groups, whose 600 MB take 1.2 s at that floor, which matches. A profile at scale 0.2 showed only more
 copying and encryption. The shares of the three were not measured apart. A lower floor was not tried, because it lengthens the time on one copy.
 
 **Racks.** With three racks left, each spare shares a voter's rack and [cannot pair with that voter](bug-write-secured-in-one-rack.md). Beside the slow node, one stall of the third voter then made a write wait for the slow device.

@@ -9,7 +9,7 @@ and the gateway then waited 10 s before it handed them off again. A delay of 2 m
 threshold, although it adds 4 ms to each write of that node's groups.
 
 We first built the link model and the `gray` scenario (`084b4df`), to measure that mechanism.
-[docs/latency.md](../docs/latency.md#slow-nodes) has the current rule. This entry describes its first
+[docs/operations/latency.md](../docs/operations/latency.md#slow-nodes) has the current rule. This entry describes its first
 version, and [false-verdicts.md](false-verdicts.md) the revision that followed from its open faults.
 
 ## Options

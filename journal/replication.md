@@ -8,7 +8,7 @@ these to the client, and lease-based failover waits seconds. The starting design
 primary-copy log for each group, commit on any two of three, and takeover on request. This entry
 records where the implementation departs from that design, and why.
 
-The protocol itself is in [docs/replication.md](../docs/replication.md). The departures below were
+The protocol itself is in [docs/internals/replication.md](../docs/internals/replication.md). The departures below were
 decided by reasoning, before any code ran. What the simulator and the model found later is in
 [bugs.md](bugs.md).
 

@@ -71,7 +71,7 @@ Only the last was built.
 ## Model
 
 `model/log_reservation.pml` reserves one term, and leaves both the promise and the log unsynced. Each of its six rules has a counterexample.
-[The manual](../docs/model.md) lists the regular searches. These larger ones ran once, without a violation:
+[The manual](../model/README.md) lists the regular searches. These larger ones ran once, without a violation:
 
 | Terms | Entries | Adds | States | Result |
 | --- | --- | --- | --- | --- |

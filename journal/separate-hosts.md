@@ -20,7 +20,7 @@ and 1.6 million was the most completed.** The storm met its ratio at 540,000, an
 ## Method
 
 A host is a VM with a node on its virtual disk, a gateway with 30 disks, and `bench load` on one thread. One more host only stores,
-and is destroyed. All links use TLS. [benchmarks.md](../docs/benchmarks.md#many-hosts) has the tools. Every figure is one run.
+and is destroyed. All links use TLS. [benchmarks.md](../docs/reference/benchmarks.md#many-hosts) has the tools. Every figure is one run.
 
 The network is a software tunnel, one process on each host's own cores. The median connection's lowest round trip is 1.3 ms. The hypervisor stole
 0.3 to 0.8 of five cores on average, and up to 3 on single hosts. Processors differ by up to a factor of two. So half of all writes took over

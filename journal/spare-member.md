@@ -1,6 +1,6 @@
 # The spare member
 
-[The rules](../docs/spare.md) are in the manual, and [their verification](spare-model.md) has its own entry.
+[The rules](../docs/internals/spare.md) are in the manual, and [their verification](spare-model.md) has its own entry.
 
 ## The problem
 

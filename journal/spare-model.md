@@ -51,7 +51,7 @@ counterexample within the bounds, and so has no switch: that a joint configurati
 
 ## Searches
 
-Those in [the manual](../docs/model.md) are exhaustive. The larger ones below ran once. Unless marked exhaustive,
+Those in [the manual](../model/README.md) are exhaustive. The larger ones below ran once. Unless marked exhaustive,
 they used hash compaction, which is not exhaustive: in two configurations that ran both ways, it missed 0.1% and
 0.2% of the states. All but the first and the last
 stop the voters of the last term.

@@ -7,7 +7,7 @@ kernel TLS, so encryption runs on the event loops, which must never stall. When 
 or a node restarts, hundreds of peers connect at once.
 
 All figures are from a 32-core VM that was compiling at the same time, with the benchmarks pinned to
-18 otherwise reserved cores. They rank the options; the tails are noisy. docs/security.md has the
+18 otherwise reserved cores. They rank the options; the tails are noisy. docs/operations/security.md has the
 totals.
 
 ## Structure

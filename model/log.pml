@@ -1,6 +1,6 @@
 /*
  * The replicated log: commits, takeovers, a membership change, fences and an old disk.
- * docs/model.md describes the abstractions.
+ * model/README.md describes the abstractions.
  *
  * Parameters: MAX_TERM and MAX_INDEX (each at most 4), and optionally MAX_WRITE_INDEX.
  * Features: REPLACED_MEMBER=0..2, WITH_FENCE, WITH_OLD_DISK, WITHOUT_WRITES, WITH_SPARE,

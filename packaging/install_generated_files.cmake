@@ -17,11 +17,11 @@ endforeach()
 
 # A link to a directory that is not installed becomes its text.
 cmake_path(GET source_directory PARENT_PATH root)
-file(GLOB pages RELATIVE ${root} ${root}/*.md ${root}/docs/*.md)
+file(GLOB pages RELATIVE ${root} ${root}/*.md ${root}/docs/*.md ${root}/docs/*/*.md)
 foreach(page ${pages})
   file(READ ${root}/${page} text)
-  string(REGEX REPLACE "\\[([^][]*)\\]\\((\\.\\./)?(journal|model|src|tests|tools)(/[^)]*)?\\)" "\\1"
-         text "${text}")
+  string(REGEX REPLACE "\\[([^][]*)\\]\\((\\.\\./)*(journal|model|src|tests|tools)(/[^)]*)?\\)"
+         "\\1" text "${text}")
   file(WRITE ${output_directory}/manual/${page} "${text}")
 endforeach()
 file(INSTALL ${output_directory}/manual/ DESTINATION ${CMAKE_INSTALL_PREFIX}/share/doc/steadydisk)

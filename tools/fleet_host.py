@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Runs one host's part of a benchmark on many hosts, without systemd. See docs/benchmarks.md."""
+"""Runs one host's part of a benchmark on many hosts, without systemd.
+
+See docs/reference/benchmarks.md.
+"""
 
 import argparse
 import collections

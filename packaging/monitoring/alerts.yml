@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/runbook.md has a section with the name of each alert.
+# Prometheus alert rules. docs/operations/runbook.md has a section with the name of each alert.
 groups:
   - name: steadydisk
     rules:

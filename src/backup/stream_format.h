@@ -13,8 +13,8 @@
 #include "base/version.h"
 #include "group/layout.h"
 
-// The backup stream, which docs/export.md specifies. All methods block. The files stay the
-// caller's.
+// The backup stream, which docs/operations/export.md specifies. All methods block. The files stay
+// the caller's.
 namespace steadydisk::backup {
 
 // From this cluster version on, streams have version 2, which release 0.2.1 cannot read.

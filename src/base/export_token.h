@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-// A token tells the exports of one name apart. It is no secret. See docs/attachments.md.
+// A token tells the exports of one name apart. It is no secret. See docs/internals/attachments.md.
 namespace steadydisk {
 
 using ExportToken = uint64_t;

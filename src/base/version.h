@@ -7,7 +7,7 @@
 
 #include "base/callback.h"
 
-// One number versions all messages and stored records. See docs/upgrades.md.
+// One number versions all messages and stored records. See docs/operations/upgrade.md.
 namespace steadydisk {
 
 using FormatVersion = uint16_t;

@@ -16,7 +16,7 @@ void change_node(ClusterRun& run, const std::string& name, proto::ChangeNodes::A
   run.await_request(run.begin_request(request));
 }
 
-// The procedure of docs/nodes.md.
+// The procedure of docs/operations/nodes.md.
 void restart_in_maintenance(ClusterRun& run, const std::string& name) {
   change_node(run, name, proto::ChangeNodes::START_MAINTENANCE);
   const Instant stop_time = run.mark_event(name + " stopped");

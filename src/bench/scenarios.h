@@ -6,8 +6,8 @@
 #include "bench/harness/bench_options.h"
 #include "bench/report/report.h"
 
-// docs/benchmarks.md defines the scenarios. Each runs its own clusters, removes them again, and
-// adds its results and failures to `report`.
+// docs/reference/benchmarks.md defines the scenarios. Each runs its own clusters, removes them
+// again, and adds its results and failures to `report`.
 namespace steadydisk::bench {
 
 void run_storm(Report& report, const BenchOptions& options);

@@ -46,7 +46,8 @@ struct SpeedFigures {
   }
 };
 
-// The peers' figures are the recorded ones of docs/benchmarks.md, until this run measures them.
+// The peers' figures are the recorded ones of docs/reference/benchmarks.md, until this run measures
+// them.
 struct Medium {
   std::string_view name;
   bool is_on_disk;

@@ -7,7 +7,7 @@
 namespace steadydisk::bench {
 namespace {
 
-// The best figures recorded for Ceph and Vitastor; see docs/benchmarks.md.
+// The best figures recorded for Ceph and Vitastor; see docs/reference/benchmarks.md.
 constexpr double kBestPeerIdleP99Milliseconds = 3.9;
 constexpr double kBestPeerRebuildMegabytesPerSecond = 181;
 // Of the older snapshots, when the storm begins.

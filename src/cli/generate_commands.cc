@@ -60,7 +60,7 @@ steadydisk \- a replicated block store for virtual machine disks
 .B STEADYDISK_CONFIG
 The client.toml that the administrative commands use without \fB\-\-config\fR.
 .SH SEE ALSO
-The manual in share/doc/steadydisk/docs, starting with install.md.
+The manual in share/doc/steadydisk/docs, starting with quickstart.md.
 )");
 }
 

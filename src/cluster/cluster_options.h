@@ -7,7 +7,7 @@
 
 namespace steadydisk {
 
-// Keys of docs/configuration.md, with each value spelled as on the command line:
+// Keys of docs/reference/configuration.md, with each value spelled as on the command line:
 // {{"scrub_interval", "60s"}, {"wait_for_all_copies", "true"}}.
 using SettingOverrides = std::map<std::string, std::string>;
 

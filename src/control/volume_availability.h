@@ -10,7 +10,7 @@ inline constexpr Duration kUnavailabilityDelay = 3s;
 // A gateway that stops sooner after its start may not have reported a stall.
 inline constexpr Duration kMinStableRunTime = kUnavailabilityDelay + 2s;
 
-// The values of UnavailableVolume.reason. docs/runbook.md describes each.
+// The values of UnavailableVolume.reason. docs/operations/runbook.md describes each.
 namespace unavailability {
 
 inline constexpr const char* kNoQuorum = "no_quorum";

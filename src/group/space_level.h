@@ -6,7 +6,7 @@
 
 namespace steadydisk {
 
-// How much of a store is in use. docs/block-store.md gives the thresholds.
+// How much of a store is in use. docs/internals/store-format.md gives the thresholds.
 enum class SpaceLevel : uint8_t {
   kAvailable,
   kFull,       // Primaries admit no new write. Rebuilds continue.

@@ -7,7 +7,7 @@
 
 namespace steadydisk {
 
-// What a credential is for. docs/security.md lists the permissions of each.
+// What a credential is for. docs/operations/security.md lists the permissions of each.
 enum class PeerRole : uint8_t {
   kAdmin,
   kReadOnly,

@@ -124,7 +124,7 @@ def test_renewal_by_another_authority_undoes_no_revocation(tmp_path):
 
 
 def test_authority_that_is_replaced_in_its_directory_revokes_older_certificates(tmp_path):
-    """Follows "Replacing a secret" in docs/security.md."""
+    """Follows "Replacing a secret" in docs/operations/security.md."""
     authority, new, credential = tmp_path / "ca", tmp_path / "new", tmp_path / "a"
     run_steadydisk("tls", "init", authority)
     issue_administrator(authority, credential, "a")

@@ -220,7 +220,7 @@ def test_vault_encrypts_an_existing_cluster(vault: Vault, cluster: Cluster, tmp_
     run("snapshot", "export", "plain@s", tmp_path / "plain.sdb")
     run("volume", "create", "empty", "--size", SIZE_BYTES)
 
-    # The policy of docs/encryption.md.
+    # The policy of docs/operations/encryption.md.
     vault.post_request("sys/policies/acl/disks", policy="\n".join(
         f'path "transit/{path}" {{ capabilities = ["update"] }}'
         for path in ("encrypt/disks", "decrypt/disks", "keys/disks/rotate")))

@@ -1,4 +1,4 @@
-"""The steps of docs/install.md, with loopback addresses for hosts and no systemd."""
+"""The steps of docs/operations/install.md, with loopback addresses for hosts and no systemd."""
 
 import contextlib
 import json

@@ -1,4 +1,4 @@
-"""Runs the libvirt recipes of docs/qemu.md as written, with PostgreSQL in the guest."""
+"""Runs the libvirt recipes of docs/operations/qemu.md as written, with PostgreSQL in the guest."""
 
 import concurrent.futures
 import contextlib
@@ -26,7 +26,7 @@ class Fleet(NamedTuple):
 
 def read_recipe(heading: str) -> str:
     """Returns the first code block below `heading`."""
-    manual = (REPOSITORY / "docs/qemu.md").read_text()
+    manual = (REPOSITORY / "docs/operations/qemu.md").read_text()
     return re.findall(rf"# {heading}\n.*?```\w*\n(.*?)```", manual, re.DOTALL)[0]
 
 

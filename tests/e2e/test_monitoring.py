@@ -20,7 +20,7 @@ from support.metrics import scrape_metrics
 from support.tls import TlsCluster, can_connect
 
 MONITORING = REPOSITORY / "packaging/monitoring"
-RUNBOOK = (REPOSITORY / "docs/runbook.md").read_text()
+RUNBOOK = (REPOSITORY / "docs/operations/runbook.md").read_text()
 RULES = (MONITORING / "alerts.yml").read_text()
 
 

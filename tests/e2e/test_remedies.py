@@ -1,4 +1,4 @@
-"""Remedies of docs/runbook.md and docs/disasters.md that need real processes or etcd's tools."""
+"""Remedies in docs/operations/{runbook,recovery}.md that need real processes or etcd's tools."""
 
 import contextlib
 import subprocess

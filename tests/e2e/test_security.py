@@ -273,7 +273,7 @@ def test_renewal_and_revocation_interrupt_no_io(secure):
 
 
 def test_authority_and_ticket_key_are_replaced_while_the_cluster_runs(secure, tmp_path):
-    """Follows "Replacing a secret" in docs/security.md."""
+    """Follows "Replacing a secret" in docs/operations/security.md."""
     cluster, old, new = secure.cluster, secure.authority, tmp_path / "new"
     daemons = ["manager-0", "gateway-0", "node-0", "node-1", "node-2"]
     former_admin = secure.issue_credential("admin", "former")

@@ -30,7 +30,8 @@ class Sites:
             (directory / f"{name}.toml").write_text(cluster.config_path.read_text())
 
     def run_manual_section(self, heading: str) -> None:
-        section = (REPOSITORY / "docs/standby.md").read_text().split(f"## {heading}\n")[1]
+        page = (REPOSITORY / "docs/operations/standby.md").read_text()
+        section = page.split(f"## {heading}\n")[1]
         run_program("bash", "-euo", "pipefail", "-c", section.split("```")[1], cwd=self.directory,
                     environment={"PATH": f"{Path(BINARY).parent}:{os.environ['PATH']}"})
 

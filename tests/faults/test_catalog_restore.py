@@ -1,4 +1,4 @@
-"""Restores etcd from an old snapshot under a running cluster, as docs/disasters.md describes."""
+"""Restores etcd from an old snapshot under a running cluster. See docs/operations/recovery.md."""
 
 import contextlib
 import random

@@ -7,7 +7,7 @@ from typing import Callable
 from faults.history import BLOCK_SIZE
 from support.cluster import MIB, Cluster, wait_until
 
-# Of a store of 256 MiB. See docs/block-store.md.
+# Of a store of 256 MiB. See docs/internals/store-format.md.
 JOURNAL_BLOCKS = range(32, 32 + 512)
 
 

@@ -1,4 +1,4 @@
-"""A rolling upgrade from the binary of the previous release, as docs/upgrades.md describes it."""
+"""A rolling upgrade from the binary of the previous release. See docs/operations/upgrade.md."""
 
 import hashlib
 import json

@@ -19,7 +19,7 @@ from support.journal import get_journal_blocks
 class FaultDevice:
     """The node opens `path`. `image` maps the readable contents. `stack` unmounts the file.
 
-    Skips the test without root and FUSE. The block ranges are those of docs/block-store.md.
+    Skips the test without root and FUSE. docs/internals/store-format.md has the block ranges.
     """
 
     def __init__(self, stack: contextlib.ExitStack, path: Path, size_bytes: int) -> None:

@@ -32,7 +32,7 @@ def import_disk(cluster: Cluster, path: Path, name: str, *options: str) -> None:
 
 
 def make_disk_options(export: str, nbd_socket: str, index: int) -> list[str]:
-    """The options of docs/qemu.md, except that an error reaches the guest instead of pausing it."""
+    """The options of docs/operations/qemu.md, but an error reaches the guest (no pause)."""
     return [
         "-blockdev", f"driver=nbd,node-name=disk{index},server.type=unix,server.path={nbd_socket},"
         f"export={export},reconnect-delay=86400,discard=unmap",

@@ -1,4 +1,4 @@
-"""Access to the journal of a stopped node's store, as docs/block-store.md describes it."""
+"""Access to the journal of a stopped node's store. See docs/internals/store-format.md."""
 
 import mmap
 import struct

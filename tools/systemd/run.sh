@@ -1,5 +1,6 @@
 #!/bin/bash
-# Boots Debian 12 with systemd in QEMU, with software emulation, and follows docs/install.md there.
+# Boots Debian 12 with systemd in QEMU, with software emulation, and follows
+# docs/operations/install.md there.
 # guest.sh has the checks. It needs root, mmdebstrap and access to this host's Debian mirror.
 #
 # Usage: tools/systemd/run.sh PACKAGE.deb WORK_DIRECTORY

@@ -21,8 +21,8 @@ struct CpuAssignment {
 };
 
 // Gives each node's I/O thread one of `cpus`, and each gateway one for each of its threads, as
-// docs/sizing.md advises for real hosts. Returns nothing if fewer than `min_shared_count` would
-// remain.
+// docs/operations/sizing.md advises for real hosts. Returns nothing if fewer than
+// `min_shared_count` would remain.
 std::optional<CpuAssignment> assign_cpus(CpuList cpus, size_t node_count, size_t gateway_count,
                                          size_t min_shared_count);
 

@@ -19,7 +19,7 @@ struct PeerMeasurement {
 };
 
 // A temporary cluster of another block store, loaded by fio through that store's native client.
-// docs/benchmarks.md specifies the driver program. Every call blocks.
+// docs/reference/benchmarks.md specifies the driver program. Every call blocks.
 class PeerRun {
  public:
   explicit PeerRun(std::string driver_path) : driver_path_(std::move(driver_path)) {}

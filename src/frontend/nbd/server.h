@@ -14,7 +14,8 @@
 
 namespace steadydisk {
 
-// Exports the volumes of a directory over the NBD protocol; docs/nbd.md describes the behavior.
+// Exports the volumes of a directory over the NBD protocol; docs/reference/nbd.md describes the
+// behavior.
 // Use it on the thread of `loop`. Destroying it closes the listeners and every connection.
 // A reload requires the first listener to be a Unix socket of a UringNetwork.
 class NbdServer : public reload::FrontEnd {

@@ -5,8 +5,8 @@
 
 namespace steadydisk {
 
-// The manager refuses growth beyond these, which docs/limits.md lists. A catalog that already
-// exceeds one loads and serves as usual. Only tests change them.
+// The manager refuses growth beyond these, which docs/reference/limits.md lists. A catalog that
+// already exceeds one loads and serves as usual. Only tests change them.
 struct ClusterLimits {
   // A group's state, which is one frame and one journal record, has 32 bytes for each.
   size_t snapshots_per_volume = 4096;

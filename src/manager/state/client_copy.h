@@ -2,7 +2,8 @@
 
 #include "manager/state/cluster_state.h"
 
-// The manager's copy of a gateway's NBD clients. See docs/attachments.md, "Former clients".
+// The manager's copy of a gateway's NBD clients. See docs/internals/attachments.md, "Former
+// clients".
 namespace steadydisk {
 
 // Call when the gateway loses the volume, after publishing that. Until the gateway has applied the

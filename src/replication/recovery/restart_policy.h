@@ -8,8 +8,8 @@
 #include "store/stored_replica.h"
 #include "wire/peer_messages.h"
 
-// The rules by which a restarted voter may vote again, as pure functions. docs/replication.md
-// explains them.
+// The rules by which a restarted voter may vote again, as pure functions.
+// docs/internals/replication.md explains them.
 namespace steadydisk {
 
 inline constexpr Duration kSilentVoterTimeout = 200ms;

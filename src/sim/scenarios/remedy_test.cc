@@ -1,4 +1,5 @@
-// Remedies of docs/runbook.md and docs/disasters.md that no test of their fault applies.
+// Remedies of docs/operations/runbook.md and docs/operations/recovery.md that no test of their
+// fault applies.
 
 #include <gmock/gmock.h>
 

@@ -8,7 +8,7 @@
 namespace steadydisk::sim {
 
 // Destroys data on one node, the victim, during one round. The promises cover no more: see
-// docs/simulator.md.
+// docs/internals/testing.md.
 class DamageInjector {
  public:
   // The cluster must be healthy. For Damage::kOldDisk, this keeps the victim's current image.

@@ -300,7 +300,8 @@ void RestoreWorkload::delete_obsolete_objects() {
       }
       std::ignore = execute_request(
           fmt::format("detach_volumes {{ names: '{}' force: true }}", record.name()));
-      // As in docs/disasters.md: without a quorum, the manager cannot rule out newer snapshots.
+      // As in docs/operations/recovery.md: without a quorum, the manager cannot rule out newer
+      // snapshots.
       if (const auto reply =
               execute_request(fmt::format("delete_volumes {{ names: '{}' }}", record.name()));
           !reply && reply.error().message.find("too few copies") != std::string::npos &&

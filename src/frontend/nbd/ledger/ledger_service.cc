@@ -10,7 +10,7 @@
 namespace steadydisk {
 namespace {
 
-// The reconnect-delay that docs/qemu.md recommends.
+// The reconnect-delay that docs/operations/qemu.md recommends.
 constexpr Duration kReconnectionTimeout = 24h;
 
 class LedgerRegistration final : public nbd::ClientRegistration {
