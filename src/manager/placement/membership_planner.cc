@@ -180,6 +180,11 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
               other.failed_member_id() == group.voters(index).id()) {
             other = mark_successor(group.voters(index), other);
           }
+          // The target still needs its verification, because the absent voter may be running.
+          if (other.moved_member_id() == retired.id() &&
+              !assess_member(state_, entry, other).is_voting()) {
+            other.set_moved_member_id(group.voters(index).id());
+          }
         }
         return record;
       }

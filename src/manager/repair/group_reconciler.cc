@@ -381,17 +381,20 @@ bool GroupReconciler::verify_move_targets(GroupEntry& group, GroupHealth& health
     const bool can_cancel = planner_.can_reinstate(group, index, *original);
     if (!can_cancel || !target.is_faulty()) {
       const MemberHealth source = assess_member(state_, group, *original);
-      const bool may_vote = source.is_voting() || source.condition == MemberCondition::kUnreported;
+      // A node that the manager does not hear may still answer its peers.
+      const bool may_vote = source.is_voting() || source.condition == MemberCondition::kDown ||
+                            source.condition == MemberCondition::kUnreported;
       if (get_voter_generation(record) < next_generation || !may_vote ||
           check_voter_links(group, health, index, wait_start_time)) {
         continue;
       }
-      if (now - wait_start_time < kMoveVerificationTimeout + get_backlog_delay()) {
+      if (target.is_faulty() ||
+          now - wait_start_time < kMoveVerificationTimeout + get_backlog_delay()) {
         group.move_wait_start_time = wait_start_time;
         return false;
       }
       if (!can_cancel) {
-        continue;  // The original shares a host with another voter, or is late.
+        continue;  // The original shares a host with another voter, or is absent.
       }
     }
     count_rare_path<"manager.move_cancelled">();

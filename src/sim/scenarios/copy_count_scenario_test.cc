@@ -215,6 +215,28 @@ TEST_F(MoveTargetTest, OriginalVotesAgainIfTheTargetBecomesUnreachableAfterItsVe
   expect_drain_to_tolerate_a_failure();
 }
 
+// voters[1] runs, but the manager does not hear it for the parameter's duration.
+class MoveBesideLateVoterTest : public MoveTargetTest,
+                                public testing::WithParamInterface<Duration> {};
+
+TEST_P(MoveBesideLateVoterTest, UnreachableTargetTakesNoVote) {
+  world.get_network().set_ports_blocked(target_name, true);
+  ASSERT_TRUE(
+      execute_request("change_nodes { names: '" + voters[2]->get_name() + "' action: DRAIN }"));
+  world.run_for(500ms);
+  ASSERT_EQ(get_status().moving_group_count(), 1);
+  world.get_network().set_link_blocked(voters[1]->get_name(), "manager0", true);
+  world.run_for(GetParam());
+  // Without the manager's help, only the original three voters survive this failure.
+  cluster.get_managers()[0]->crash(CrashKind::kPowerLoss);
+  voters[2]->crash(CrashKind::kPowerLoss);
+  start_write(1, 2);
+  EXPECT_TRUE(wait_for_requests(3s));
+}
+
+// Its node is late, then down, and then the verification of the target has timed out.
+INSTANTIATE_TEST_SUITE_P(Durations, MoveBesideLateVoterTest, testing::Values(400ms, 2s, 15s));
+
 // Three nodes, so no other can take the copies of a hung device.
 class UnreplacedHungDeviceTest : public ClusterFixture {
  protected:
