@@ -1,5 +1,6 @@
-"""Stores of version 3 open whole. Release 0.2.0 exhausted their checkpoint logs with 600 snapshots
-in each of 128 groups, and release 0.2.1 then opened them."""
+"""Stores with an exhausted checkpoint log open whole. Release 0.2.0 exhausted the logs of both
+archives with 600 snapshots in each of 128 groups. Release 0.2.1 then opened those of one, which
+gave them version 3."""
 
 import tarfile
 from pathlib import Path
@@ -19,11 +20,14 @@ def read_superblock_version(cluster: Cluster, node: str) -> int:
         return int.from_bytes(file.read(12)[8:], "little")
 
 
-@pytest.mark.xdist_group("store-version-3")  # Every copy listens on the same address.
+@pytest.mark.parametrize("archive_name", [
+    # Every copy of an archive listens on the same address.
+    pytest.param(name, marks=pytest.mark.xdist_group(name))
+    for name in ("exhausted-version-2", "store-version-3")])
 @pytest.mark.parametrize("cluster_version", [2, 4])
 def test_overflowed_stores_open_whole(make_cluster: Callable[[str], Cluster], tmp_path: Path,
-                                      cluster_version: int) -> None:
-    with tarfile.open(Path(__file__).parent / "store-version-3.tar.xz") as archive:
+                                      archive_name: str, cluster_version: int) -> None:
+    with tarfile.open(Path(__file__).parent / f"{archive_name}.tar.xz") as archive:
         archive.extractall(tmp_path)
     cluster = make_cluster("cluster")
     cluster.resume_cluster()
