@@ -61,3 +61,63 @@ A gateway that restarts without a manager may know only deleted members.
 
 One stored member suffices, because its reply has the membership and the voters' addresses. A group that
 is entirely on nodes which joined after the last save is not found.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Opening
+
+1. The gateway reads the committed fence of every group, with barriers.
+2. It chooses a restart count above all of them. The fence also carries the **handover grant**: the last
+   with which the volume's writer has changed, according to these fences or to the manager.
+3. It commits the fence in each group, on the condition that the group still has the fence that it
+   read. After a refusal it starts again.
+
+So a fence that a dead process sent cannot displace its successor, and a gateway needs no write to
+its state file in order to restart. [`attachment.pml`](../model/attachment.pml) checks these rules.
+The handover grant determines the attachment's token. If the fences show a higher one than the manager
+knew, the gateway fails the clients that it has admitted, before it serves any request.
+
+### Lost grants
+
+A catalog that was restored without `catalog restore` looks current, so a silent gateway may hold a grant that
+the catalog lacks. No gateway gets a grant that is 2,000 above the last committed one. So the first change of a volume's
+writer under each leader commits a fence 2,000 above the inherited grant. That takes one fence of the manager for a detached
+volume, and two renewals for an attached one. A finished migration needs none, unless its source or a gateway of the table
+below has not registered with the leader.
+
+`gateway fence` does the same for a gateway that has not registered with the leader:
+
+| That gateway last registered | The command also fences |
+| --- | --- |
+| Since the managers' upgrade to 0.2.1 | The volumes whose record or groups name it for the next grant. An attach or a migration commits that name first. |
+| Before that upgrade, or before a `catalog restore` of a backup below cluster version 4 | Every volume that is not migrating. |
+
+It fails, and keeps the record despite `--remove`, while such a fence is pending, while fewer than two voters of any group have
+reported to the leader, or while nodes on two hosts have not, since they may hold an unlisted volume. With `--force` it succeeds
+after 3 s without progress, once the volumes that name the gateway are fenced.
+
+A volume's first migration after that upgrade or restore also takes the two renewals: at its start, or at its end if the source is down or has an alarm. A finalized
+cluster whose catalog was never restored skips them.
+
+### The state file
+
+It holds the attachments, their clients, their groups' nodes and the nodes' addresses, so that a gateway
+can restart without a manager.
+
+| Situation | Result |
+| --- | --- |
+| The file is lost, corrupt or unreadable | The volumes are exported once a manager answers. |
+| It cannot be written | Attached volumes serve, also after a restart, and `status` has an alarm. A higher grant for a volume that is in the file waits, and so does a new volume of its name. The resize or attach times out and names the alarm. |
+| Its groups have moved, and no manager answers | After a second, the gateway asks the nodes for them, 64 nodes a second. A node that it knows must hold a copy of each group. |
+
+The manager sends only the groups that have changed, at most 128 in a message. A new grant or snapshot
+needs a new ticket for each group, and follows those.
+
+### Snapshot names
+
+A gateway can miss the deletion of a snapshot whose name is then used again. So a connection's first
+request that names a snapshot commits a barrier in the volume's first group, and asks a member that has
+applied it. Without a quorum there, the leading manager confirms the name within about 0.5 s. With neither,
+the request waits.

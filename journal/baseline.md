@@ -204,7 +204,7 @@ with the other four, also with TLS, and only one of its three runs counts. The j
 | Rebuild, s | 7.5 | 9.9 | ≤ 15 | 6.5 |
 | Rebuild, MB/s per survivor | 37 | **28** | ≥ 35 | 42 |
 
-Nearly all [late writes](../docs/operations/latency.md#late-writes) waited for an election, which needs two devices. The quiet
+Nearly all [late writes](../docs/operations/monitoring.md#late-writes) waited for an election, which needs two devices. The quiet
 baseline, 1.55 ms, was measured once, and the worst rebuild interval is 1.67 times that. The one baseline without
 TLS had stolen time, so idle ≤ 1.15× no_tls is not judged; short runs gave **1.12 to 1.5×**. `storm --load 2`
 has no current run. P5 needs free cores.

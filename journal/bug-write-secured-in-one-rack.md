@@ -8,7 +8,7 @@ members secured a write. The destruction of their rack and a crash of the voter 
 
 ## Rule
 
-If a group's voters are in three racks, the durable voter of [S2](../docs/internals/spare.md#a-late-write) is not in the spare's rack.
+If a group's voters are in three racks, the durable voter of [S2](../model/README.md#a-late-write) is not in the spare's rack.
 
 - A voter in that rack still commits, confirms receipts (S3), leads and records its hedged position.
 - In a joint configuration, the voters of both lists count, so the rule holds if either list has three racks.

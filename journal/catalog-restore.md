@@ -120,3 +120,64 @@ seeds: an origin or revert reference without a volume, and a pending group chang
 A check can itself stop a cluster, so the loader refuses only values that would crash the manager. A zero
 node capacity was in the first list, and was dropped for that reason. Duplicate names and oversized groups
 start a merge instead, so a catalog that 0.1.0 has restored repairs itself.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+| Since the backup | After the restore |
+| --- | --- |
+| Copies moved, nodes joined | As they are now. A new node that did not answer is listed as `unknown-ID` until it does. |
+| A node was removed | It is listed as down. Remove it again, with `--force` if another is down too. |
+| A volume was attached elsewhere, or detached | As it is now. If its gateway did not answer, it is detached and fenced. |
+| A volume or snapshot was created | It is kept. It has its name if a gateway exports it, and otherwise `recovered-NUMBER`. A tenant that such a name needs has no quota. |
+| A volume or snapshot was deleted | Its record is removed. If a node did not answer, a deleted volume is detached and listed as unavailable; abort its revert, if any, and delete it again, with `--force` if that times out. |
+| A volume grew | It has the new size, and each snapshot has the size of its time. |
+| An import was interrupted | The volume is `importing`. Run `snapshot abort-import`, and import again. |
+| A revert or a clone's copy was interrupted | It continues. A revert that had reached no group of a volume has not happened there. A consistency group's volumes that one command reverts are all reverted, or none. While two nodes that may know which are down, they can only be reverted again, also after a manager crash in the revert's first phase. |
+| An attached volume joined or left a consistency group | As it is now. If the group would exceed 63 volumes, detached ones leave it, and the manager logs their names. |
+| A migration began or ended | As the gateways report it. A destination that did not answer is fenced by `gateway fence`, or the next migration, resize or detach. So it is by `volume migrate --abort --force`, which is refused if the attachment has completed a migration. |
+| A schedule ran | The run is not repeated. If its snapshot was deleted or lost its name, the schedule reports the run as not taken. |
+| Schedules, protections, drains, maintenance, attachments of single snapshots, and the limits and consistency group of a detached volume | As in the backup. A recovered snapshot belongs to no schedule, and cannot be the base of an incremental import. |
+
+Nodes that are down during the restore cost no data, whatever commands run meanwhile:
+
+- A volume cannot be attached, snapshotted, reverted, resized, migrated or imported into until two
+  copies of each of its groups have reported to the leading manager. Such a request waits, then fails
+  with `too few copies`. `snapshot protect` and a change of its schedule take effect, but report a
+  timeout.
+- A gateway that did not answer may hold a grant that the catalog has lost. `gateway fence`, and the volume's next attach, detach,
+  migration, revert or import, fence it.
+- Without `--force`, neither is such a volume deleted, nor a snapshot of it, unless fewer than two of its
+  copies can still exist.
+- While two nodes that missed the merge have not reported, they may hold an unlisted volume or clone. Every
+  deletion of a snapshot, also by a schedule, and their removal then need `--force`. So does the removal of one
+  of three nodes that have not reported to the leading manager, and the deletion of a snapshot while three hosts have
+  not reported since a release before 0.2.1 led.
+- A new volume is listed once a gateway exports it, or two copies of each group have answered. Until
+  then its copies are kept, and `status` counts them as unknown. A clone that is still copying also needs its
+  origin listed. A gateway with such a volume keeps serving,
+  and counts as down until fewer than two of the missing nodes are still down.
+- A snapshot that was deleted since the backup is listed until its copies have reported. Cloning it times out, and the
+  next merge removes the clone, or lists it as `failed` for you to delete. A clone that may have finished is `unknown`
+  until two copies of each group have reported.
+- A creation or resize that a former leader left unfinished waits while two nodes are down that may
+  hold one of its groups.
+- A node with an empty disk joins once half of the nodes have registered with the leading manager, or
+  after 20 s once any has. If it still gets the id of a node that joined since the backup, the manager drains it when that
+  node returns, and gives the id back. After 60 s it admits that node under a new id instead.
+- If a group lacks a quorum because stores have new ids, also from release 0.2.0, the manager drains such a store and
+  the holder of its former id, and exchanges their ids. That needs three other hosts. The store's process then exits
+  with `the store has regained node_id`, and systemd starts it again.
+- When the missing copies return, the leader merges again. Step 4 then applies again.
+
+### A restore without the command
+
+If etcd is restored with its own tools or from a disk image, the leader merges as soon as a node or gateway reports anything newer
+than the catalog. The rules for nodes that are down hold even without a merge. These cases need the command:
+
+| Since the backup | Without the command |
+| --- | --- |
+| A volume was deleted, and no node or gateway reports anything newer | It stays listed. If its gateway has missed the deletion, or one of its voters is down or has a stale copy, it also stays attached, and stops its consistency group's snapshots. Run `volume detach --force`, which reports a timeout, and then `volume delete`. |
+| A limit was changed, and the gateway had not received the previous one at the backup | The previous limit returns. |
+| A manager before 0.2.1 has led | `gateway fence` can miss its grants, and the origin of its clone can be deleted while the clone's nodes are down. |

@@ -89,3 +89,48 @@ repeats the announcement to the other four.
 
 An original that needs more than about 40 ms to reconnect counts as unreachable, as after four resets with
 less than a second between them. Only a manager can refuse its clone then.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Cloned daemons
+
+A process that starts with the identity of a running daemon exits with an error before it acts on its
+state. `status` names its host and pid in `duplicate_processes` for ten minutes.
+
+| Daemon | Identity | Check at each start | Longest wait |
+| --- | --- | --- | --- |
+| Gateway | Its name | Five nodes relay a query to any running process with that identity, for at least 60 ms. The manager must also admit it, if one can be reached. | 1 s if all relays or a manager are silent; 5 s for a manager that does not decide |
+| Node | Its store | The same query, and then the manager. | 1 s |
+| Manager | Its name | It takes over a leader key with its own name only after a second without a renewal. Of two processes that write one manager record, the newer exits. | 1 s |
+
+A gateway that has passed its check takes precedence at the manager over one that has not.
+Only an answer of the original counts, so a crashed predecessor never prevents a start. If the
+original is paused or unreachable, or has lost all its connections and restores none during the
+query, the clone replaces it like a restart. The exception is a paused gateway on the clone's own machine that has
+another socket path, and is still connected to the manager. The original reconnects after 5 ms, a delay that
+doubles with each consecutive failure up to 1 s. After a replacement, a volume still has one
+writer. The original gateway's clients get `EIO`, and it then exits. An original node exits when it
+next reaches a manager; see Limits of recovery.
+
+#### Copied stores
+
+A store is a copy if its file has another inode number or birth time than the one that the cluster has admitted, or has moved between a
+file and a block device. A renamed file and a moved disk are not copies.
+
+A node that starts with a copy serves nothing and counts as down, at any address. `status` names it. The original can return meanwhile.
+A node of 0.2.1 exits instead of waiting, so upgrade it before you move its store.
+
+| Situation | Action |
+| --- | --- |
+| The original stopped for good before it was copied | Delete the original. Start the copy, and run `node confirm-move NAME`. |
+| Every store was copied that way | Run `node confirm-move --all`. `cluster up` does that for a local cluster. |
+| The original has run since, as with a backup | Erase the copy, and let the cluster rebuild the node. If you confirm it instead, only the check for old disks protects the writes that it lacks. |
+
+A block-level image cannot be told from its original. These rules narrow what an original can do after an
+image, or a falsely confirmed copy, has started at another address:
+
+- A node refuses the connections of a peer whose address is not the one that it has stored.
+- Two voters confirm a read together only if each has the address that the other advertises.
+- The manager refuses an original that has voted, once a process at another address has replaced it.

@@ -56,7 +56,7 @@ node stops copying at 85%, below the level at which snapshots are refused, and t
 
 ## Results
 
-Measured on a shared machine, with the method in [docs/operations/volumes.md](../docs/operations/volumes.md#timings). A
+Measured on a shared machine, with the method in [Timings](#timings). A
 clone of 4 TiB answers its first read 127 ms after the command starts, and 1 GiB of data is copied to
 three members in 1.4 s when nothing else runs.
 
@@ -80,3 +80,37 @@ seed 9.
 With all volume operations in the workload, seeds 1 to 4,000 pass. In the last 3,400, a read from the
 origin timed out 8 times and `BaseCopyEnd` was repeated 6 times. No run had a member that answered
 "uncopied" after the gateway had dropped the origin, so that branch is untested.
+
+## Timings
+
+`tools/volume_timings.py timings --directory /dev/shm` runs six nodes with the `nvme` profile on one
+machine. These figures are from 18 cores of a 32-core VM that had other load. A command's time includes
+about 30 ms to start the process.
+
+| Operation, in ms | 1 GiB with 64 MiB of data | 4 TiB with 1 GiB of data |
+| --- | --- | --- |
+| Clone: create, attach and first read | 72 | 127 |
+| Clone: the rest of the copy | 170 | 1,424 |
+| Revert after 8 MiB of 8 KiB writes | 71 | 122 |
+| Revert after overwriting all the data | 315 | 1,427 |
+| Resize to twice the size (slowest write meanwhile) | 44 (1.2) | 87 (4.9) |
+| Join a consistency group (slowest write) | 35 (1.7) | 45 (3.3) |
+| Migrate, then abort (slowest write) | 80 (1.6) | 77 (3.2) |
+| First write at a migration's destination | 2.2 | 4.1 |
+
+Creating and attaching 100 clones of a 10 GiB volume with 24 MiB of data takes 168 ms, their copies
+3.2 s more, and fencing their gateway 89 ms. Control operations take time in proportion to the
+number of groups: a clone of 64 TiB is created in 0.8 s and attached in 0.5 s.
+
+`tools/volume_timings.py interference --directory /dev/shm --device-profile fiora` runs `bench load`
+at 3,000 IOPS on eight other disks, for 12 s in each phase.
+
+| Phase | Write p99, ms | The load generator's own lag at p99, ms |
+| --- | --- | --- |
+| Idle, before and after | 2.4 and 1.1 | 0.18 and 0.05 |
+| Four clones of 256 MiB at a time | 1.9 | 0.27 |
+| Reverts of 256 MiB, back to back | 1.7 | 0.11 |
+| Join, migrate, abort, leave and resize, five times a second | 4.2 | 1.1 |
+
+The last row is 1.8 times the first idle phase and 3.9 times the second. That phase also starts 25
+processes a second on the generator's cores.

@@ -47,3 +47,23 @@ The simulator now drops a held request only on connections to a manager of versi
 receives it, also at cluster version 1. The case is rare even with both features forced (400 such seeds passed
 before the change): the delayer lets a client's first message pass, which for an old leader is the request itself,
 unless it has to wait for an election.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Delayed commands
+
+A command reads the catalog's clock before it sends a request that changes anything. The manager
+refuses the request if another one has since created, deleted or changed what it names. So a delayed
+`volume detach --force` never ends a newer attachment, and a delayed `snapshot delete` never deletes a
+newer snapshot of that name. Requests of different kinds, such as a snapshot and a detach, do not
+conflict, nor do two that ask for the same attachment or deletion. `snapshot create --all` omits the volumes
+that were created after it, and those that are deleted, or lose the snapshot, while it runs.
+
+A request that takes over 4 s to arrive starts only if its command is still waiting. One that has
+started runs to its end, except that a later request for the opposite cancels a waiting attach, detach, migration or abort.
+An unforced detach or an abort cancels nothing if it is refused.
+A command repeats its request after a lost connection. A repeated creation fails if
+an object that it may have created has been deleted since. After a failover, that is any volume, or any snapshot of its
+volume, that is newer than the command.

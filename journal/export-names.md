@@ -116,3 +116,101 @@ Below version 4, the upper bits of `restart_count` hold the handover grant, roun
 - The simulator's clients parse the listed names, and crashed on the first token.
 - Commit `6f05976` marked only the names with a record at the rise, to keep plain names working after an upgrade. It assumed that only a proxy's close erases a record.
   A shared process and a new boot id erase it too, so a loss remained with default settings, and the commit was reverted.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Export names
+
+An NBD client knows only a socket and a name. After losing its connection, it can open that name again
+at any later time, and repeat its writes. So each attachment and each snapshot has a **token**, and a gateway refuses
+any token but the present one. Tokens start at cluster version 4, and are no secret.
+
+| Export | Name | Returned by |
+| --- | --- | --- |
+| Volume | `VOLUME:TOKEN` | `volume attach`; `nbd_export` of `volume show` and of the API |
+| Destination of a migration | `VOLUME:TOKEN` | `standby_nbd_export` of `volume migrate` and `volume show` |
+| Snapshot | `VOLUME@SNAPSHOT:TOKEN` | `nbd_export` of `snapshot list` and of the API |
+| Base of a dirty bitmap | `qemu:dirty-bitmap:SNAPSHOT:TOKEN` | The snapshot's token. With another, each query fails with `EIO`. |
+
+A token survives gateway restarts, resizes, a timely abort and, for the destination, the handover. An abort that follows
+the destination's first write gives the source a new token.
+
+#### Plain names
+
+A name without its token works unless the catalog has a **mark** for an earlier export of that name on that gateway.
+Each export gets one when it ends. The gateway clears it once every connection that used the plain name has sent `DISC`,
+as QEMU, qemu-img and nbdinfo do. The mark stays if:
+
+- such a connection has ended without `DISC`, as those of fio, nbdsh and a killed QEMU do; or
+- the gateway has restarted since the export began, or was not connected to the leading manager when it began.
+
+`volume attach` and `volume migrate` then warn, and the gateway lists the export with its token. Use that name, or end
+the former clients and repeat the command with `--forget-clients`, which also covers the volume's snapshots:
+
+```
+steadydisk volume attach db --gateway hypervisor-7 --forget-clients
+```
+
+Marks outlive the deletion of a volume and the removal of a gateway. A gateway that starts under a new name, with the socket path
+and boot id of a stopped one, inherits that one's marks. Only tokens protect a client that is directed to another gateway in any other way.
+
+A gateway refuses the plain names of all new exports if marks may be missing:
+
+- after `upgrade finalize` without `--forget-clients`, since earlier releases keep none;
+- after a catalog restore during which it was down or has restarted;
+- if it joins after either of those, or returns with its state file after its record was removed;
+- if it has lost its state file, and has not yet registered with the leading manager; or
+- once its marks exceed their limit.
+
+When no client of an export that ended before then runs any more, confirm it for one gateway, or for all present and future ones:
+
+```
+steadydisk gateway forget-clients hypervisor-7
+steadydisk gateway forget-clients --all
+```
+
+### Former clients
+
+Below cluster version 4, a gateway records each client until it ends, and refuses its handshake if the name now means another attachment
+or snapshot. These records stay in force for plain names after `upgrade finalize`. Later clients get none.
+
+| Client | Is known by | Ends when | If it has not ended, and its attachment has |
+| --- | --- | --- | --- |
+| On the Unix socket | Its process. Outside the gateway's PID namespace, that needs Linux 6.9 | It closes its connection or exits, or the machine reboots | The gateway refuses that process. Other clients and commands are not affected. |
+| Over TCP, or an unknown process | The export's name, and its IP address | It sends `DISC`, and has written since it last lost a connection | `volume attach` and `volume migrate --to` for that gateway are refused, and so is every such client. |
+| Of an attachment that the gateway had when it lost both its files | The volume's name | Never | The gateway refuses TCP clients, those outside its PID namespace, and processes that are older than its restart. |
+| Of an attachment that the gateway had at its upgrade from 0.2.0 or older | The volume's name | Any client opens the volume after the upgrade | The gateway refuses every client. |
+
+`--forget-clients` removes these records too. Without a manager, run this on the gateway's machine:
+
+```
+steadydisk gateway forget-clients db --socket /run/steadydisk/nbd.sock
+```
+
+After a gateway's restart, its NBD clients still count as users, so `volume detach` and `snapshot delete` need `--force` until each has
+reconnected or exited. A client over TCP or outside the gateway's PID namespace counts for 24 hours, or until any client opens its export.
+
+#### Records
+
+Below cluster version 4, a gateway answers a new client's handshake only once its successor would know that client.
+
+| Copy | Suffices for | Is ready after |
+| --- | --- | --- |
+| The client file: the path in `nbd_socket` plus `.clients`, or under systemd in `/run/steadydisk-gateway`. It is valid until a reboot | A client on the Unix socket | One write into allocated space, without a flush. A full file system leaves room for about 1,000 clients, unless it is copy-on-write |
+| The state file | A TCP client, together with the client file. Any client, if the gateway cannot create that file | One save |
+| The catalog | Any client, while the copy is within its limit | 250 ms and one commit |
+
+While none can record it, a new client waits, and is disconnected after 30 s. So does one that only the catalog has, after the
+gateway's restart without a manager. A client that is in a file reconnects at once. For a
+gateway in a container, keep the data directory or the socket's directory across restarts.
+
+An export that begins below cluster version 4 admits the client of an earlier one in these cases:
+
+- It runs outside the gateway's container, which has restarted with a new boot id.
+- Both files are lost, the catalog lacks it, and it reads a snapshot, or the gateway was removed before a manager failover.
+- It has only used a gateway of 0.2.0 or older, and reads a snapshot or has lost its attachment before the upgrade.
+- It connects through a proxy to the Unix socket, which exits or closes the connection in its stead.
+- Another client of its process or IP address has since written to its attachment, or opened its snapshot. That one is
+  taken for its reconnection.

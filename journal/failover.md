@@ -190,3 +190,50 @@ Two causes remain, each with one or two writes a run:
 - An election that meets a device stall. Both votes must be durable, and the spare stores none.
 
 Only a vote that needs no device would remove them.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### What reacts, and when
+
+| Fault | After | Reaction |
+| --- | --- | --- |
+| A primary's connection fails | At once | The gateway asks a backup to take over. |
+| A primary is silent while another node answers | 3.5 ms | The same. |
+| A primary answers pings but commits nothing | 62 ms | The same. |
+| A read is slower than 1.5 times the recent 90th percentile | 0.3 ms or more | The gateway also asks another copy. |
+| A primary's node is slow, or its device hangs | 100-300 ms, up to 0.8 s under load | The gateway hands the group to the fastest voter. |
+| A node is slow | 0.6 s for a device, 3-7 s otherwise | `status` names it and the cause, and the manager moves its other primaries, in each group in which two voters' devices respond. |
+| A node sends no heartbeat | 200-600 ms | Its voters get replacements at an even rate, which acknowledge new writes. Groups with a slow voter are first, then the largest. |
+| The node is still silent | 600 ms (`node_timeout`) | It is down, and the replacements start their backfill. |
+| A voter lags on a node that is up | 30 s (`member_timeout`) | It is replaced. On a node that has been slow for a third of that time, it is replaced at once. |
+| A node with incomplete copies receives no data for them | 30 s (`member_timeout`) | They are replaced, and the manager logs the node. |
+| A new group waits for a hung device | 1 s | It is placed on other nodes, if three hosts remain. |
+| A node stays slow | 5 min (10 times `member_timeout`) | Its copies move away, two at a time. |
+
+A node that returns before its replacement is complete takes its place again, unless it is slow. It
+receives only the blocks that changed, and the backfill stops. The backfill also waits during
+maintenance and during a mass failure, unless the group has fewer than two complete voters.
+
+A mass failure begins when three or more hosts have silent nodes, and those are over a third of all nodes, or all
+nodes of over a third of the hosts. While a whole rack is silent, the limit is 40%. Silent hosts then keep their members while others are returning, and for 30 s after the last return.
+
+### Overload
+
+Requests beyond the cluster's capacity wait in their gateway, with the cause `volume_queue`. Each volume
+keeps its base load, and those that send more take turns.
+
+Takeovers, retries and new connections add to an overload, so the timeouts grow with it. A real
+failure is then detected later.
+
+| Timeout | Grows by | Up to |
+| --- | --- | --- |
+| Silent primary | 8 times the queueing delay in the gateway's median commit | 0.5 s |
+| Silent primary | Half, plus 0.5 ms, for each suspect that answers within 200 ms. This halves every 2 s. | 0.5 s |
+| No commit | To 32 times the gateway's median commit | 4 s |
+| Election | Twice the delay of a voter that has answered after a timeout | 4 s more |
+| Read | Its hedge, timeout and retry delay follow the recent 90th percentile. | 4 s |
+| Silent connection to a node, 2 s | 8 times the silent primary's timeout | |
+| Silent connection to the manager, 1 s | 1 s at a time, while the event loop is over two thirds busy | 3 s |
+| No heartbeat | 4 times the recent peak delay of the median node's heartbeats. A node's own peak delays only its replacement. | Twice `node_timeout` |

@@ -146,3 +146,71 @@ gap has no old block to merge.
   of very few groups: reads and eight primaries for each volume reach most nodes.
 - The limit of 64 small requests for a deep queue is tested in virtual time, but its gain was not
   measured.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Neighbors
+
+A gateway splits requests into pieces of up to 64 KiB. A piece *costs* its bytes plus 8 KiB. Each
+volume has three *flows*, and each flow has a window that limits its cost in flight:
+
+| Flow | Requests | Cost that it may keep queued |
+| --- | --- | --- |
+| Appends | Writes that extend an acknowledged write, as in a database's log, or return to its start. A volume tracks five logs. | 144 KiB |
+| Writes | Other writes, trims and write-zeroes | 144 KiB |
+| Reads | Reads and block status | 72 KiB |
+
+So a log write waits for neither a checkpoint nor a scan. Backups read with a fixed window of 2 MiB,
+and the nodes pace them.
+
+**The window follows the measured delay.** It starts at 1 MiB, so a light flow rarely waits. A piece's
+*queueing delay* is its latency minus the *base latency*, the lowest of the last one or two periods at
+the same primary. A period is 1 s, and 1 s more for each 5 ms of base latency. A heavy flow settles at
+this rate, within a few round trips for large requests and a few tenths of a second for small ones:
+
+```
+cost per second = queued cost / (queueing delay - tolerated delay)
+```
+
+- The *tolerated delay* is 1 s / (1,000 + latency-sensitive requests per second), which `status --json`
+  shows as `tolerated_delay_us`. It is at least a quarter of the base latency. Requests are
+  latency-sensitive if none of their volume has waited for a window in 100 ms. The rate is that of the
+  busiest gateway that shares a node with this one.
+- A gateway's heavy flows divide the queued cost among them, so thirty copies delay a database about
+  as much as one. The divisor is at most a request's size over 8 KiB: small requests yield less.
+  Logs divide theirs only with other logs. Large writes take at most two thirds.
+- On a path longer than 0.25 ms, small requests keep proportionally more queued, up to eightfold. So do those
+  of a flow with a base load, while fewer than eight flows wait.
+- A flow keeps at least 4 MB/s or 72 KiB in flight, whichever is less, and at most 4 MiB in flight.
+- Once in a period, a flow with a lasting backlog sends nine pieces without a queue, so that its own
+  queue does not count as base latency.
+
+**Base load comes first.** A flow's *base load* is the rate that it has sent without waiting in about the last 5 s, up to
+5,000 requests a second. Its window allows twice that rate of 8 KiB requests at any delay. A flow of which over a third of the requests
+wait has none, and is an *excess flow*. If more than eight of those have a backlog, they take turns in one window for the whole
+gateway, which keeps 576 KiB queued. A turn sends up to 64 KiB to one group. Other flows need no turn.
+
+**Within a flow,** the smallest waiting request goes first, for up to three quarters of the window. The
+rest goes to the oldest read, or to the oldest write of each group in turn. A write does not overtake
+an earlier one that it overlaps. A write of several pieces starts with its partial last block.
+
+The gateway receives a large NBD payload in place. Above 128 KiB, io_uring's worker threads copy
+payloads without TLS, and replies to a Unix socket. A daemon at its thread limit logs a warning, and does
+the workers' copies and device operations on its event loop.
+
+Limits:
+
+- One thread serves all of a gateway's volumes, and a large write keeps its primary's thread busy for
+  about 3 ms a MiB. Small requests that share those threads wait for a part of that.
+- Heavy flows on different gateways add their queues at a node that they share.
+- Pieces that wait for a stalled group can fill their flow's window. Other flows and volumes go on.
+- After the network's latency rises for good, heavy flows are slower than necessary for up to three periods.
+- A node reports only the gateways that talk to it, not the writes that reach it as a backup.
+
+### Unaligned writes
+
+A write that covers part of a 4 KiB block reads that block first, unless the gateway has recently
+written part of it. Writes to one block commit in order. Queued writes that each start where the
+previous one ends, inside a block, share one log entry of up to 128 KiB, and succeed or fail together.

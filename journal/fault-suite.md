@@ -397,3 +397,68 @@ Neither reports lost or wrong data, but a seed ends at its first violation.
 
 The records do not check P4 or P5, Vault, S3, QEMU, a reload through systemd, or standby volumes. After a reload the
 checker has the gateway's old process ID, which weakens its bound on unanswered writes.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Fault suite
+
+The recorder runs NBD clients on two volumes of one consistency group. They read, write and trim,
+half of the time on a few contended blocks. Each block names its address and its write. A snapshot is
+taken every five seconds, and is read in full when new and again before its deletion. At the end the
+cluster must become healthy and return all its data.
+
+| `--workload` | Clients | Queue depth | Requests | Reaches |
+| --- | --- | --- | --- | --- |
+| `mixed`, the default | 12 | 1 | 4 to 32 KiB | Contention between connections |
+| `lone` | 2 | 1 | 4 to 16 KiB | Inline batches |
+| `bursts` | 2 | 128 | 4 to 32 KiB | The shared flush, after `faults.fragment` |
+| `sectors` | 6 | 8 | 1 to 17 sectors, each checked by itself | Partial blocks and their coalescing |
+| `large` | 4 | 1 | 4 KiB to 1 MiB | Split writes |
+
+A volume has 32 MiB, or 4 MiB under `sectors`. The checker reads only the recorded history. It also
+rejects a torn write of up to 16 blocks or sectors within a stripe unit, and any error reply to the
+current attachment.
+
+Run these in `tests/`. The partition tests need root.
+
+```
+/usr/bin/python3 -m pytest faults --numprocesses 4
+/usr/bin/python3 -m faults.continuous /tmp/faults --duration 1800 --tls --device-profile nvme
+/usr/bin/python3 -m faults.recorder --config client.toml --gateway NAME=SOCKET --history FILE
+/usr/bin/python3 -m faults.checker FILE
+```
+
+| Command | Does |
+| --- | --- |
+| `faults.continuous` | Starts five nodes, two gateways and two managers. Kills or pauses up to three processes or kills all, forces detaches, and empties, rolls back or corrupts one disk at a time. Under a device profile it also hangs a device. It runs the operations too, unless `--kinds faults` is given. With `--vhost-user`, half of the clients use that front end. Writes must resume after each fault. The seed does not fix the timing. |
+| `faults.power_losses` | Cuts the power of the whole site, on devices that drop and tear unflushed sectors. One host then returns late or with an empty disk. `--upgrade` mixes in the previous release, and `--garble` destroys a sector of each unflushed write. It needs root. |
+| `faults.recorder` | Records and checks any running cluster while you inject faults. Run it on the gateways' machine. |
+| `faults.image_model` | Compares sparse volumes, snapshots, clones, imports and dirty bitmaps with images in memory while nodes fail. `--old-binary` adds an upgrade with rollbacks. |
+| `faults.fragment` | Fills the stores of a test cluster, and trims two of every three blocks. |
+| `faults.checker` | Checks a history again. |
+
+#### Operations
+
+Processes are killed or paused during each operation.
+
+| Operation | Also checked |
+| --- | --- |
+| Drain, maintenance, `gateway fence`; join, resize and leave of a third volume | A drain that is not cancelled ends. |
+| Migration, finished or aborted | Reads at the destination are fresh. The gateway that loses the volume cannot write. |
+| `volume migrate --abort` against the destination's first write | At most one succeeds, and the owner returns the last acknowledged write. |
+| A pause of each manager in turn | The next leader has the last snapshot. A deleted volume stays deleted when the old one resumes. |
+| Clone, then write, snapshot, resize and revert | Each image equals the source snapshot plus its own writes. |
+| Full and incremental export and import | Each imported snapshot equals its source. |
+| Reloads of both gateways, during most other rows; a kill or pause of either process of a reload | Writes resume. |
+| Two backups of the group, a prune and a restore, while the worker restarts | Each restored volume equals its snapshot, and `backup verify` passes. |
+| With `--encrypt`, key rotations during failovers, backups, imports and the next row | The next rotation wraps every key. No store or backup has plaintext. |
+| Rollback of etcd past a forced detach, a drain and a snapshot | The clients get no error, and retained snapshots keep their contents. |
+
+#### Separate machines
+
+SIGKILL keeps the page cache, so only a power loss tests the flushes. Run `faults.recorder` on a
+machine that keeps its power. The journal has the results of such runs
+on virtual machines, with power losses of nodes, gateways, managers and etcd. No run has cut the power
+of a physical drive.

@@ -125,3 +125,48 @@ These runs are of release 0.1.0, and `docs/reference/performance.md` of release 
   rightly declared down. The benchmark needs about four idle cores.
 - Marking only a late node's groups with slow voters was written and dropped, because by then every
   late voter was replaced early.
+
+## Basis of the sizing rules
+
+| Resource | Rule | Basis |
+| --- | --- | --- |
+| Capacity | Three times the written data and what snapshots retain. Stay below 80%: snapshots are refused at 90% and writes at 95%, and a rebuild needs room for the largest host or rack. | Limits of the product |
+| Memory for block maps | 3.5 GiB per TiB, so 13 GiB for 4 TB | Measured on one store with seven snapshots |
+| Memory budget | By default 30 GiB for 4 TB, which only very thin volumes approach. Writes stop when the maps reach 75% of their part, so a full 4 TB node needs a `memory_budget` of 20 GiB. | Calculated |
+| Other memory | About 50 MiB with little load. 185 MiB under load with TLS and 400 peers. | Measured |
+| Descriptors | Up to 4 for each other node, and 2 for each gateway. A node raises its soft limit to the hard one. | 2,363 measured with 400 nodes and 400 gateways |
+| Network | With half writes of 8 KiB, 16 KiB in each direction for each request of a host that also runs the guests: 0.7 Gbit/s at 5,000 IOPS. Add the rebuild rate. | Calculated |
+| Drive endurance | At 5,000 IOPS a host with half writes of 8 KiB, a 4 TB drive takes 3.2 drive writes a day, or 1.9 if its durable writes take under 100 µs. A slower drive gets small writes twice. | Calculated from 2.44 and 1.43 measured device bytes for each byte of a copy |
+| CPU | A node has one I/O thread. Give it a core of its own, and the gateway another. | See below |
+
+Run three of each. The leader's work is on one thread, so prefer fast cores, and give the host four.
+
+| Hosts | Disks | Groups | Leader's memory | Idle leader, cores | etcd file | Snapshot of all disks |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400 | 20,000 | 160,000 | 340 MiB | 0.15 | 80 MB | 13 s |
+| 1,000 | 50,000 | 400,000 | 770 MiB | 0.3 | 176 MB | 27 s |
+
+All are measured with emulated hosts and seven snapshots of each disk, without TLS. Cost grows about
+linearly: about 2 KiB of memory for each group, and 0.3 KB of etcd for each snapshot. A disk has 8
+groups for each 64 GiB. A manager needs 2 descriptors for each node and 1 for each gateway. Size a
+standby like the leader, with room for its own copy of the catalog, which it holds beside the
+leader's state while it takes over.
+
+With 400 real hosts, 12,000 disks and TLS, the leader used 500 MiB and 0.3 of a core. Under load on a network with heavy jitter it used 0.7, and 0.95
+after a rack's loss.
+
+The manager compacts etcd's history itself, so etcd's default quota of 2 GiB is enough.
+
+A dead host's groups are rebuilt by nearly all survivors, so the time is its data divided by the sum
+of their rates. These times are **projected** for
+4 TB and 399 survivors:
+
+| Rate for each survivor | Basis | Time |
+| --- | --- | --- |
+| 35 MB/s | The target | 4.8 minutes |
+| 23 MB/s | Measured on six VMs at 5,000 IOPS for each survivor: 15.7 GB in 135 s | **7.3 minutes** |
+| 20 MB/s | The floor | 8.4 minutes |
+
+The goal of five minutes has not been met on separate machines. The test with 400 hosts rebuilt its 1.9 GB within 4 s, which gives no sustained rate.
+Uneven sources can make a
+rebuild up to three times as long; see the placement journal.

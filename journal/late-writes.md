@@ -95,3 +95,29 @@ every 4 s, and one added 5 ms to every operation. Each trial chose another node.
 The first cause costs half a write for each silent host at this load. Removing it needs an election that counts the spare's promise
 in place of a slow voter's, which is a change of the protocol and was not tried. These runs have no snapshots, log
 writes, checkpoints or full stores.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Stage histograms
+
+`steadydisk status --json` lists `latencies` in each gateway's and node's `statistics`, cumulative
+since the process started. A gateway's have buckets, so two readings give any interval's quantiles.
+`steadydisk bench --json` reports them for each phase as `gateway_stages`.
+
+| Process | Stage | Measures |
+| --- | --- | --- |
+| Gateway | `read`, `write` | A request. The next five stages add up to `write`. |
+| | `write_queue` | In the gateway: its stalls, the payload's transfer, the volume's limits and queue, block locks, and reads of partial blocks |
+| | `write_retry` | Failed attempts and the election. Only writes that had one are counted. |
+| | `write_network` | To the primary and back, with the wait for both event loops |
+| | `write_replication` | From the primary to the member that completed the quorum and back |
+| | `write_device` | That member's wait for its device |
+| Node | `commit` | From a primary's append to the commit |
+| | `device` | From any append until the entry is durable on this node |
+| | `takeover` | An election |
+| Both | `event_loop` | An iteration, from its start or from the deadline of an overdue timer |
+
+An iteration above 2 ms counts in `event_loop_stall_count`, whether a callback was slow or the thread
+was descheduled. One above 10 ms is logged, at most once a second.

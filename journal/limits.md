@@ -56,3 +56,38 @@ success.
 
 With `--feature deletion_while_full`, 27 of 100 seeds could not delete their volumes before, and none
 after.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Metadata
+
+Some metadata grows through entries that no node may refuse: a takeover adds a term, and
+deleting a snapshot splits a record that snapshots of one request share. So the manager reserves 512 bytes for each
+copy, and 32 for each of its snapshots, also on a node that is down.
+
+| Refused or delayed | If a node's metadata with the reservation would exceed |
+| --- | --- |
+| A new volume or a resize | 85% of its limit |
+| A snapshot | 90% |
+| The rebuild or move of a third copy | 95% |
+| The rebuild of a second copy | 109% |
+| The deletion of a snapshot between two others | 133%, which is the capacity. The oldest and the newest can always be deleted. |
+
+A node that an earlier release has left above 109% receives rebuilt copies one at a time, by its metadata and the
+reservation of only those copies that are incomplete or have yet to apply a change of snapshots.
+
+### Internal bounds
+
+| What | Limit | At the limit |
+| --- | --- | --- |
+| Export marks of a gateway | 192 KiB, and about 1,000 snapshot names of each volume | The plain names of all new exports, or of that volume's snapshots, are refused |
+| Recorded clients of a gateway | 32,768, where 16 ended snapshots count as one. The catalog stores 256 KiB of them, those of ended exports first | `status` has an alarm from 75% on. A new TCP client is refused until `--forget-clients` has removed some |
+| Connections to a vhost-user socket | 8 | The next one is closed |
+| Request ids of a caller | 20,000, with at most about 26 MB in etcd | The oldest is forgotten |
+| A message between nodes | 8 MiB, and 1 MiB of data | The limits here keep each far below it |
+| Term history of a member | 32 terms of 16 bytes. Up to 49 more while a member is silent, and about 32 for each gap, which the reservation omits | Older terms are forgotten once two members hold their entries |
+| Gaps of a member | 1,024 | It skips no more entries until its fill ends. It is replaced if it lags for 30 s |
+| Unanswered requests of a group | 8,192 | Writes wait |
+| Tracked lost versions of a member | 65,536 | Others stay pending |

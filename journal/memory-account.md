@@ -109,3 +109,48 @@ Recovery read the whole ring and failed at any error. It now retries block by bl
 unreadable one as damaged, for which the rules existed. One case stays an error: a damaged end with
 several unreadable blocks, which could hide a record together with the proof that it was durable.
 With a store file behind QEMU's `blkdebug`, `b206e4c` exits; now the node starts and its scrub rewrites the block.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Memory
+
+| Item | Bytes |
+| --- | --- |
+| A replica | 12 KiB |
+| An extent with any version, or adjacent extents that have only the same whole trims | 136 |
+| Its newest versions, up to 384 runs. A run is one block of data, or adjacent tombstones of one trim. | 16 a run, rounded up to a size class |
+| Its newest versions from then on, until it has under 256 runs | 12 KiB, and 4 KiB more from a log index of 2^32 on |
+| A retained version or trim segment | About 18, in sorted chunks of up to 1 KiB |
+| A slot | 1/7 |
+
+A store whose slots are 95% used therefore needs from 2.8 GiB per TiB without snapshots to 4.1 GiB if
+seven of eight versions are retained. These sizes are calculated;
+the manual has a measured case. The maps use transparent huge
+pages where the kernel permits that. Their memory is reused, but not returned to the kernel.
+
+A snapshot retains a trim as at most 18 **segments**, each of 2^n aligned blocks. A
+trim of holes stores nothing.
+
+A node divides its `memory_budget` as follows. The default is the sum, or the
+host's memory or the lowest limit of the node's cgroups if that is less. A node refuses to start with
+a budget above those. Nodes that share a host or a cgroup each assume all of it, so set their budgets.
+
+| Part | Size | On 2 GiB | On 4 TB |
+| --- | --- | --- | --- |
+| Code and connections | 112 MiB | 112 MiB | 112 MiB |
+| Requests, replies and the log cache | 48 MiB and twice `log_cache_size` | 112 MiB | 112 MiB |
+| Buffers for checkpoints and recovery | Follows the layout | 51 MiB | 832 MiB |
+| Replicas and block maps | The rest; by default 512 MiB and 32 bytes a slot | 528 MiB | 29 GiB |
+
+When the second part is used up, the node rejects reads and writes, which the gateways retry on other
+copies, and closes the connections of clients that take no replies.
+
+The last part is a resource. It is also charged for the unused space between the maps'
+objects, and for resident memory that the other parts do not cover, as with thousands of connections.
+The node samples both ten times a second, and moves the objects together once 1/256 of the part is such space. A store that already exceeds its part opens, and admits
+nothing that grows.
+
+Deleting a snapshot examines the replica's retained versions, 256 at a time. Under foreground load
+that takes at most an eighth of the thread.

@@ -9,7 +9,7 @@ and the gateway then waited 10 s before it handed them off again. A delay of 2 m
 threshold, although it adds 4 ms to each write of that node's groups.
 
 We first built the link model and the `gray` scenario (`084b4df`), to measure that mechanism.
-[docs/operations/latency.md](../docs/operations/latency.md#slow-nodes) has the current rule. This entry describes its first
+[Slow nodes](#slow-nodes) has the current rule. This entry describes its first
 version, and [false-verdicts.md](false-verdicts.md) the revision that followed from its open faults.
 
 ## Options
@@ -178,3 +178,58 @@ The manager's cost at 1,000 hosts: the emulated hosts of `control-plane` send no
 calculation, the probes add about 0.3 TCP segments to each request of `fleet`, whose nodes are nearly
 idle. The loss model has no tail loss probe, so Linux would show fewer late round trips. The CPU
 condition stops the process, whereas a quota would spare a node that has lost its load.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Slow nodes
+
+Gateways, nodes and the manager apply one rule to what they measure. Each compares a node with five
+others, so a cluster that is slow everywhere has no slow node.
+
+- A sample is **late** if it is over three times the median of those nodes' latest samples, and over
+  1 ms for a round trip or 3 ms for a device. For a gateway it must also exceed a third of its median commit.
+- A node is **constantly late** once five samples in a row are late, over at least 100 ms. Three suffice
+  if the last takes that long itself. Prompt samples for twice that period end it. The period is 500 ms
+  for a device, and 200 median commits for a gateway, up to 700 ms.
+- A node is **intermittently late** once its stalls about double its mean round trip, beyond three times
+  what stalls add on the other nodes. Only the first of consecutive late samples counts, and it takes
+  at least three stalls. Halving that amount ends it.
+- Either makes a node **slow**, but a device only the first. Time alone clears nothing.
+
+| Observer | Measures | How often |
+| --- | --- | --- |
+| Each gateway | The round trip to the nodes that it uses. The probe carries 8 KiB if the node is late or suspect. | Every 100 ms, every second for a slow node, and every 10 ms after a sample that contradicts its verdict |
+| Five peers on other hosts, which the manager assigns | The round trip of 16 KiB, with or without client traffic | Each once a second, and every 20 ms after such a sample or another observer's report |
+| The node | Its device and its event loop | In each heartbeat. An idle slow node writes to its journal once a second. |
+
+A gateway acts on its own verdict, with or without a manager. It reads from other copies first, and
+hands a group off at its next write if no voter is silent, at most one device hangs, and another is either not slow or has a
+third of the round trip. It treats a device delay above 100 ms and three median commits in the same way.
+
+The manager accepts a node's own device delay, unless the device moves over 250 MB/s or the event loop
+explains the delay. For any other cause it needs at least two peers and a majority of those that have
+measured the node, or the same of the gateways. A constant delay under 100 ms must keep that majority
+for over 2 s. A report has one bit for each healthy node, so it takes under 150 bytes at 1,000 nodes.
+The manager tells every gateway its verdicts, and shows them in `status` as `slow_cause` and in
+`steadydisk_node_slow_cause`.
+
+| `slow_cause` | Evidence |
+| --- | --- |
+| `device` | The device delay is late. |
+| `cpu` | Round trips are late, and so is the mean wait for the node's event loop. |
+| `network_delay` | Every round trip is late. |
+| `packet_loss` | Some round trips are late. Bursts of congestion look the same. |
+| `bandwidth` | Every round trip is late, and 16 KiB take much longer than a ping. |
+| `packet_size` | A ping returns and 16 KiB do not. The node may also be down. |
+
+A slow node leads no group and gets no new copy while other nodes have space. It regains both
+`rebalance_delay` after it has recovered. That wait doubles, up to 32 times, whenever the node becomes
+slow again within ten such delays.
+
+A node that competes for its core under bulk traffic can count as slow for some seconds, which moves its
+primaries. Without a manager, a device that is slow but does not hang keeps its primaries.
+
+Only one slow node loses its copies at a time, and only to nodes that stay under 80% full. None does
+while more than one node, plus one in ten, is slow.

@@ -235,3 +235,63 @@ None of this runs in the phase that missed.
   now do so less, and the effect on that tail was not measured.
 - A fill has one step in flight, so a node with only one or two fills stays below device speed, and
   can stay below the floor under saturation.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Background work
+
+Each node runs all background work through one scheduler. Steps are 64 KiB under load, and 128 KiB
+without. They also grow to that size on a saturated thread. A step costs its bytes plus 8 KiB for each
+device operation. Classes are served in this order, and each gets its floor under any load.
+
+| Class | Floor |
+| --- | --- |
+| Rebuild of a group with one complete copy, block repair, an overdue checkpoint | 50 MB/s of rebuilt data per survivor |
+| Other rebuilds, catch-up and moves | 20 MB/s of rebuilt data per survivor |
+| Checkpoints, and reclaiming deleted snapshots and replicas | 10 MB/s of cost |
+| Backup reads | 10 MB/s of cost |
+| Scrub, which asks only for the rate that `scrub_interval` needs | 0.5 MB/s of cost |
+
+The rebuild floors hold on fragmented data too. A node admits 2.5 times those rates in data read
+plus written, since each byte has a source and a target. They assume that the network and the
+devices can carry them. A node's fills share 32 steps in flight, so one large group is rebuilt as
+fast as many small ones. A fill checks its group's copies twice a second, and changes class with them.
+
+Under foreground load, a step starts only when the node's thread has no request to serve. So do a
+fetch and its reply. If the thread is not idle within 5 ms, only the floors continue. Above the floors,
+the lower of two rates applies, and each is updated every 50 ms.
+
+| Resource | Its rate |
+| --- | --- |
+| Device | Rises while few foreground operations exceed their p95 without background work by the *delay budget*, and falls when many do. The budget is 10% of that p95, and at least one step's 74 µs. |
+| Thread | Its idle share, in GB/s of cost. So background work takes about half of the time that requests leave. |
+
+A fetch goes to the source with the fewest outstanding ones, so a busy node serves fewer.
+A node without foreground load works at device speed.
+Each target also limits its fetches from each source, so that their replies queue in the
+network for about 1 ms, or for one step on a slower link. Between busy nodes the bound is twice the
+sum of their foreground device latencies, up to 20 ms.
+
+`status` shows the rebuild's remaining bytes, rate and time, and what limits the node that has the
+most left:
+
+| `rebuild_limit` | Meaning |
+| --- | --- |
+| `device speed` | The node has no foreground load. |
+| `rising while foreground latency holds` | The rate has not yet reached its limit. |
+| `foreground latency` | More would slow the clients. |
+| `floor rate` | Even the floor slows the clients. |
+| `saturated node thread` | Requests keep the node's thread busy, so its rate is below the device's. The floor holds. |
+| `network delay` | Replies are queueing on the way from a source. |
+| `available work` | The node could do more than its sources supply. |
+| `configuration` | `pacing_mode` is `fixed` or `unpaced`. |
+
+`reclaim_backlog_bytes`, in total and for each node, bounds the space that deletions have yet to
+return.
+
+Under foreground load, the manager creates or deletes the snapshots of many volumes at 100 groups a
+second for each node, and at most 1,200 in all, which is 80 s for 12,000 volumes of eight groups. The
+second limit rises so that a request takes at most four minutes. A deletion that is queued together with a volume's new snapshot shares its commits.
+The groups of one volume commit together, so a volume of many TiB raises latency for up to a second.

@@ -124,3 +124,66 @@ each lost group damages one disk, so a narrow placement only trades frequency fo
 widest meets the goal of five minutes. The price is real: three simultaneous, permanent failures in
 three racks lose some data 7 times as often as at width 157, and that risk far exceeds the one from
 independent failures. Rack labels remove the correlated failures within one or two racks.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Placement
+
+A group's copies are on three hosts, and in three racks when the `rack` labels allow it and those nodes
+are under 85% full. The manager
+moves a copy when:
+
+- it shares a host with another copy, which release 0.2.0 could cause. The group is degraded until then;
+- its node is draining, or has been slow for five minutes;
+- two nodes' used fractions differ by more than 8% of the mean, and by more than 2 points;
+- it shares a rack with another copy, and a node in a free rack stays under 70%, or near the mean.
+
+Space precedes racks: a copy may share one in order to relieve, or to spare, a node that is over 80% full and
+well above the mean.
+
+From 240 nodes, the nodes of each host are divided among sets of at least 120, and a group stays in one set unless racks, health or space
+prevent that. More devices in each host then add no peers to a node. A device is rebuilt by its set, and a host by the whole cluster.
+
+A move takes the original's vote only after the target has stored its new member, the primary has reached it, and it has
+reached both other voters. Otherwise the move is cancelled after 10 s, or later while thousands of groups change. It is also cancelled if the target becomes faulty.
+Moves wait for `rebalance_delay`, unless a node is over 90% full.
+
+Moves are paced like rebuilds, at most eight to a node, and none starts towards a node that is
+receiving a rebuild. The original stays until three copies are complete, so a moving group is not
+degraded, unless the target stores no new writes. `status` counts it in `moving_group_count`. If the target falls silent, the original votes
+again. The move resumes with its progress if the target answers within `member_timeout`.
+
+Primaries move until every node leads a third of its groups, within 8%. A slow node gets no primary,
+and gets copies only from nodes that are over 80% full.
+
+Balance is by bytes and primaries, not by requests. Striping spreads a busy disk over eight groups.
+
+### Racks
+
+| Racks | The outage of one rack | What to do |
+| --- | --- | --- |
+| None, one or two | Stalls each group with two voters there. If its disks are destroyed, recent writes can be lost. | Bring the rack back, or salvage. |
+| Three, equal | Every volume serves. A second rack's outage stalls volumes until one of the two returns. | Bring it back. If it is lost, add a rack and run `node remove --force`. |
+| Four or more | Every volume serves. The new voters are in a third rack, so a later outage of a second rack is survived too. | Nothing. Run `node remove` if it is lost. |
+
+This holds while `rack_exposed_group_count` in `status` is 0. It counts the groups whose working voters are in fewer than three
+racks, and is always 0 in a cluster with fewer racks. It does not affect `health`.
+
+When every node of a rack of several hosts is silent:
+
+- Its groups get a third voter for new writes at once, unless over 40% of the hosts are silent.
+- Older data keeps two copies for `rack_timeout`, 10 minutes by default, which starts again under a new manager. A group that loses
+  another copy meanwhile is rebuilt at once.
+- The rebuild then fills the other nodes up to 85%, which leaves space for snapshots.
+- Returning copies vote again at once, and fetch only the changed blocks. With three racks, that also holds after the rebuild.
+  A host that is 60 s behind its rack is rebuilt.
+
+A group with voters in three racks acknowledges a write only once it is durable in two. With exactly three racks, its
+spare shares one with a voter, so a write waits while the devices of both other voters stall.
+
+Nodes check their links with pings. Above 17 nodes, each pings only about five assigned peers and those
+to which it has recently sent a request. `status` then learns of a broken link between
+two other nodes once a request uses it. It always learns of a node that no peer reaches. `node ok-to-stop`, a forced removal, a move and an eviction
+each probe the links that they depend on.

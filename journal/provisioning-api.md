@@ -71,3 +71,72 @@ changed both at once: it caches the identity, and gives nodes and gateway five c
 hosts would. So the two gains are not separated. The refusal times include the Python clients' queues. The
 manager's longest logged stall was 32 ms in run 1 and 27 ms in run 2, against a heartbeat interval of 100 ms,
 and `health` was `ok` after every phase. The storm itself has not been run under a flood.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Retries
+
+Give each change a unique `request_id`, or `--request-id` on the command line. All requests of one role and
+name with that id have one effect and get the same answer, also after a manager failover, within the limits below. A failure other than `UNAVAILABLE` is an answer too, so use a new id once its
+cause is removed.
+
+- The catalog remembers an id for at least 24 hours, and at most the latest 20,000 of each caller.
+- A repeated failure has only the first 512 bytes of its text.
+- A success above 32 KiB, for a command on hundreds of volumes, is not stored. Nor is one above 512 bytes once
+  the caller has 8 MiB of those. A repetition then completes what is missing, and reports the current state.
+- A repetition that has no stored answer gets `FAILED_PRECONDITION` if another request has since deleted what it
+  created, or changed what it names.
+- A restored catalog has only the ids of its backup.
+- `snapshot export` and `snapshot import` ignore the id. They resume by themselves.
+  `snapshot abort-import` refuses one.
+
+With `if_not_exists` (`--if-not-exists`), an existing volume is accepted only with the requested size and
+consistency group, whatever its contents. A clone without a size requests that of its source, which must
+exist. An existing snapshot lacks the writes since it was taken, so the answer has
+`is_preexisting`, and the command does not list it as created.
+
+### Preconditions
+
+A call that has timed out can still arrive, for example from a proxy's buffer. So `ResizeVolume`, `DeleteVolume`,
+`AttachVolume`, `DetachVolume` and `DeleteSnapshot` need `expected_revision`. Pass the `revision` of the latest response about
+that object: a `Volume`, a `Snapshot`, or the response to an attach or detach.
+
+A revision is a point in the history of the whole catalog, so it also rises while the object is unchanged. The call fails
+with `FAILED_PRECONDITION` if it would undo a request that was accepted after that point:
+
+| Call | Fails after |
+| --- | --- |
+| Any | The name has passed to a new object, or the catalog was restored. |
+| `AttachVolume` | A detach, an attach elsewhere, a migration, revert, import or change of the consistency group, or a fence of the gateway. |
+| `DetachVolume` of an attached object | An attach, even to the same gateway, a migration or a change of the consistency group. |
+| `DeleteVolume` | Any change of the volume, other than of its snapshots. |
+
+Read the object again, decide whether the change still applies, and send it with a new `request_id`. A repetition under the
+old id keeps its first `expected_revision`.
+
+The optional `id` also restricts a call to one `Volume.id`, `Snapshot.id` or, for the detach of a volume, `attachment_id`. With another,
+the call gets `NOT_FOUND`, or succeeds without an effect if it has `if_exists`.
+
+`CreateVolume` and `CreateSnapshot` have no precondition. A delayed creation destroys nothing, but can leave an unused
+object. To rule that out, repeat it under its `request_id` until it is answered.
+
+During an upgrade from 0.2.1:
+
+| Still on 0.2.1 | Effect |
+| --- | --- |
+| An API daemon | It returns revision 0 and ignores `expected_revision`, so keep sending `request_id`. After `upgrade finalize`, the five calls get `UNIMPLEMENTED` from it. |
+| The leading manager | A missing revision gives `FAILED_PRECONDITION`. A resize, a new limit or a restore does not make a later call fail, nor does a request without an effect once the leader has changed. |
+
+### Load
+
+Each API daemon runs at most 128 requests at a time, and 32 of one caller. It refuses more at once with
+`UNAVAILABLE`. It keeps about 1,000 connections, and closes further ones at once. It also closes a connection whose
+handshake takes over 10 s, or that leaves an HTTP/2 `PING` unanswered for 20 s.
+
+On a local cluster with 10 cores, listing 50,000 small volumes takes 0.5 s, and a flood of 8,000
+to 14,000 requests a second is refused in a median of 5 to 8 ms. `python3 -m faults.api_flood DIRECTORY`, in
+`tests/`, measures both. With the flood, the API and the whole cluster on one machine, `python3 -m faults.api_storm`
+showed a storm write p99 of 2.0 ms, against 1.5 ms between the floods.
+All volume lists together cover at most 128,000 groups a second, so a flood of large pages gets few answers.

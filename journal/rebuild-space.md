@@ -95,3 +95,29 @@ sibling, and a random seed found the third.
 - A node that returns has lost the copies that were rebuilt, and the balancer refills it only after
   30 s. Until then the others can neither evict nor move.
 - If the failed node never created its member, the vacancy cannot vote when that node returns.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Space for a rebuild
+
+A rebuild fills a node up to 94%, or 85% for a whole rack. The remaining groups wait with two copies. A group with only one
+complete copy may fill a node up to 96%.
+
+If guests then take a node to 94.5%, it cancels the moves that it is receiving, and evicts third
+copies that it holds in place of a node which is still down or faulty, first those that fit on another node.
+It also drops such a copy whose returned original is still catching up.
+Their groups wait with two copies again,
+and are rebuilt when space is freed or a node joins or returns. Guests can thus write as much as they
+could before the failure. A write that outruns the eviction waits for it. A returning node
+votes with its former copies. If it failed before it had created one, it gets a new copy, up to 95%.
+
+Eviction needs a manager, and never removes a group's second copy or an original third one. Both other voters must
+first store an entry, and neither may be late or in maintenance. From then on the group needs both, like any group with
+two copies. A copy is not evicted if another voter has since moved to the failed node's host, or if it was rebuilt
+before an upgrade from 0.1.0 was finalized.
+
+`steadydisk_used_ratio_after_failure` is the share of the remaining capacity that three copies would
+need without the largest host or rack, for the scarcest of data, metadata and memory. Above 85%, `status` names that host or rack and
+`SteadydiskSpaceLow` fires. With five equal hosts, that is at 68% used.

@@ -97,3 +97,69 @@ full-size `bench storm` of each at `a1e3dc5`, on an idle machine:
 
 The queueing model predicted 6.0 ms and 40% when idle. In the storm, writes wait for the stopped
 node until it has lagged for a second, and the gateways' takeovers restart that second.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Writes
+
+```
+gateway            primary              backup 1            backup 2
+   │── write ────────►│── entry ───────────►│                   │
+   │                  │── entry ────────────────────────────────►│
+   │                  │ durable             │ durable           │
+   │                  │◄─ acknowledgement ──│                   │
+   │◄─ committed ─────│                     │                   │ durable
+   │                  │◄─ acknowledgement ───────────────────────│
+```
+
+The primary assigns `(term, index)`, sends the entry to both backups and stores it, all in
+parallel. The entry commits when any two voters hold it durably, whether or not the primary is one
+of them. Only an entry of the primary's own term commits by counting. If two devices are late, the
+spare supplies the second durable copy, and the write is answered before it commits.
+
+A member applies an entry once it is both committed and locally durable. The commit index travels
+with the next entry, with a reader's watermark, or in a **notice**. A notice waits for another message
+to that node: for at most 4 s after an 8 KiB write, and proportionally less after more blocks. That of a
+snapshot, fence or membership leaves at once. A backup does not answer a notice. The sender repeats its
+recent notices when it loses the connection.
+
+A restarted member without peers serves only the snapshots that it has durably applied. So a backup acknowledges that for
+each `SnapshotUpdate` with a live snapshot, and the primary answers the update once all voters have. It waits at most 100 ms, and not for a lagging or disconnected backup.
+
+A backup answers on the connection that carried the entry. If it is about to send its own entries to
+that node, the acknowledgement travels with them instead, so acknowledgements can arrive out of order.
+
+Mutations carry contiguous sequence numbers. The primary appends only the next one, so a resent
+mutation applies at most once.
+
+### Space
+
+A primary refuses a write if its own store or that of a backup is full, and
+a trim that can add metadata if one is exhausted. It ignores a backup that is disconnected or has lagged for a second. A
+refused number is resent as an empty entry, and the client gets `ENOSPC` when that commits.
+
+An entry that cannot commit blocks the trims, fences and deletions behind it, so each store keeps a
+**reserve** for such entries:
+
+- A backup uses its reserve only for an entry that it has refused once and that is still
+  uncommitted. It skips the others, as a lagging member does.
+- All primaries of a node share a **credit** for each peer: a tenth of their store's reserve, up to
+  32 MiB, of uncommitted data. A write waits until a quorum has credit for it. In a joint
+  configuration, a backup that has stored the whole log is not charged for it.
+
+With one of `n` nodes unavailable, at most `2 * (n - 2)` credits wait for one backup. Among stores of
+equal size, the reserve covers that for 6 nodes at any size, and for 1,000 nodes at 4 TB. Only freed
+space restores a used reserve. Credits count data, not metadata.
+
+### Clones and reverts
+
+A clone's **base** is its versions with index 1, the index of a group's initial state. Each member
+copies them for itself from the origin's snapshot, and until then lists the blocks that it lacks in
+its read replies. When three voters have reported a durable copy, the manager commits `BaseCopyEnd`
+and releases the snapshot. From then on a missing base is an ordinary gap.
+
+A fence can name a snapshot to revert to. The primary then appends a write or trim for each block
+that has changed since, in ascending order. The end of the last one is the replicated cursor from
+which the next primary continues.

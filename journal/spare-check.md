@@ -1,6 +1,6 @@
 # The independent check of the spare member
 
-With a [spare](../docs/internals/spare.md), a write is acknowledged while only one voter has it on disk. This check was
+With a [spare](../docs/internals/replication.md#the-spare), a write is acknowledged while only one voter has it on disk. This check was
 made without any part in writing that code. It used only NBD, the command line, signals and the store files.
 It also covers the other changes since `ca3760f`. The first pass ran `ff8b4c9`, and the [repeats](#repeats) ran the fixes.
 

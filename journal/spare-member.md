@@ -1,6 +1,6 @@
 # The spare member
 
-[The rules](../docs/internals/spare.md) are in the manual, and [their verification](spare-model.md) has its own entry.
+[The rules](../docs/internals/replication.md#the-spare) are in the manual, and [their verification](spare-model.md) has its own entry.
 
 ## The problem
 

@@ -65,3 +65,27 @@ Both runs at 1,000 hosts ended in the cold start, at its limit of 180 s. A failo
 A later run at 1,000 hosts on six reserved cores of that machine, with the fix for the double reconciliation, took 8.9 and 6.1 s
 from each fault to the next step, which includes restarting the manager. So the target of 5 s is not confirmed; a quieter machine had
 4.3 s without spares. The profile has no single hot spot: its top entries are the lookups and the recording of the reports.
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Spares
+
+With four or more hosts, each group also has a spare member on a fourth host, which stores
+only late writes. It is in a fourth rack when the labels allow it, and otherwise in that of a slow voter, if the group has one. `volume show` names it. The groups that
+one node leads use about eight nodes as spares, which bounds its extra connections.
+
+| The manager replaces a spare when | After |
+| --- | --- |
+| Its store was replaced, rolled back or damaged | Its node's first report |
+| Its node is down, draining or in maintenance | 0.1 s, except while over a third of the hosts are down |
+| Its node is slow or faulty | 10 s |
+| Its node is full, shares a voter's rack or has a quarter more spares than a candidate | Up to 80 s for each 400,000 groups, if a better node exists |
+
+Except in the first case, it changes 100 spares a second, or 2 for each node if that is more. No data is
+copied. Groups gain a spare at the same pace after `upgrade finalize`, or when a fourth host joins.
+
+If no fourth host is well, the group goes without. It is then as safe, but a write is late whenever two of its
+devices stall. `status` counts such groups in `missing_spare_count`. `health` is `degraded` only while a spare is
+unreachable and not yet replaced or dropped, because a voter that restarts then needs a primary or both other voters.

@@ -104,3 +104,18 @@ The wrong guess was that the cipher is the largest cost. That was true on the ma
 profile, and the first change therefore did nothing for the machine that had the problem.
 
 [request-cost.md](request-cost.md) continues this work.
+
+## Cost in release 0.3.0
+
+Each daemon encrypts on its one event loop. At `storm`'s load on AMD EPYC VMs, TLS takes about 5% of a
+node's core with AVX-512 and VAES (Zen 5), and about 10% without (Zen 3). On the latter the idle write p99
+is about 1.6 times that without TLS. `steadydisk bench storm` measures that ratio on your hardware.
+
+- OpenSSL runs the protocol. On x86-64, AES-128-GCM comes from intel-ipsec-mb, which is five times as fast
+  as OpenSSL 3.0 on an 8 KiB record with VAES. TLS 1.2 clients of NBD need ChaCha20-Poly1305 or AES-256-GCM.
+- On Zen 3 and Zen 4, a node or gateway executes itself once more at its start, with
+  `glibc.cpu.x86_rep_movsb_threshold` in `GLIBC_TUNABLES`. That avoids a slow path of `memcpy`. A value that
+  you have set is kept.
+
+A handshake takes 0.6 ms of CPU on each side, or 2.4 ms if the host's OpenSSL configuration prefers
+P-384.

@@ -26,7 +26,7 @@ The random simulator never met this, because every host returned at the end of a
 | For the rest: an uncorrectable write of zeros at the entry's position | Needs no new format, but frees the previous version. A host that is merely a minute late would then cost a block that the old stall preserved. |
 | **For the rest: the same, carrying the previous contents** | Chosen. Every consumer already handles a corrupt version, and the doubt is reversible. |
 
-Only the chosen two were built. [The rules](../docs/internals/replication.md#doubtful-writes) are in the manual.
+Only the chosen two were built. [The rules](../model/README.md#doubtful-writes) are in the manual.
 
 ## What each part gains
 

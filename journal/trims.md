@@ -121,3 +121,24 @@ A primary with a gap or an uncopied base stores a tombstone for a trim of holes,
 A store that `b206e4c` filled with the 500 GiB discard is still full after the upgrade, at 4.9 MB of
 metadata. `upgrade finalize` brings it to 2.6 MB, 61% of the limit, through the
 [record for thin extents](memory-account.md#representation).
+
+## Details in release 0.3.0
+
+The manual has a summary of these.
+
+### Trims of holes
+
+The primary logs a trim as an empty mutation if its blocks are holes already. It must know that: no
+gap lies above their versions, none awaits a clone's copy, and no unapplied write overlaps them. Such
+a trim uses no space and is never refused. A trim that would merge the tombstones of earlier ones is
+logged as it is, and so are those of a revert.
+
+### Wide trims
+
+A tombstone tells a member that has missed the trim to drop its data, so it is never deleted. Instead,
+when a trim leaves its extent without data, the primary extends it over the surrounding extents that
+have none either, if that merges their tombstones. All of them then share one. Metadata therefore
+follows the stored data, not the blocks that were ever written.
+
+Data that a snapshot holds, an unapplied write, and the fifth extent whose partial tombstones a snapshot holds end
+the range. A primary with a gap or an unapplied snapshot, or of a clone that still copies, widens no trim.

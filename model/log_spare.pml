@@ -1,7 +1,7 @@
 /*
  * WITH_SPARE of log.pml: a fourth member that stores only late entries, voters that confirm entries
  * from memory, and restarts that forget them. H1 to H3, S1 to S3 and R0 to R6 are the rules of
- * docs/internals/replication.md.
+ * model/README.md.
  *
  * A membership change replaces spare 0 by spare 1. WITH_SPARE_CHANGE allows one that keeps the
  * voters. WITHOUT_FIRST_SPARE starts the group without a spare, as an upgrade does. WITH_OLD_SPARE
