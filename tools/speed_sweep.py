@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times every request shape, image tool and admin command on a temporary local cluster.
 
-It shows where the product is slow; docs/reference/benchmarks.md describes the cases.
+It shows where the product is slow; journal/benchmark-method.md describes the cases.
 """
 
 import argparse

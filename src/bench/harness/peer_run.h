@@ -19,7 +19,13 @@ struct PeerMeasurement {
 };
 
 // A temporary cluster of another block store, loaded by fio through that store's native client.
-// docs/reference/benchmarks.md specifies the driver program. Every call blocks.
+// Every call blocks. The driver program has two commands:
+//
+// - `up DIR DAEMON_COUNT DAEMON_BYTES DISK_COUNT DISK_BYTES` starts a cluster in the new directory
+//   DIR, with three copies, durable writes and the disks disk-0, disk-1 and so on. It prints a JSON
+//   object: `daemon_pids`, whose CPU time is measured; `fio_command`, an array that selects the
+//   engine; and `disk_option`, the fio option that names a disk.
+// - `down DIR` stops it.
 class PeerRun {
  public:
   explicit PeerRun(std::string driver_path) : driver_path_(std::move(driver_path)) {}

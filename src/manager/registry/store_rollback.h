@@ -9,7 +9,7 @@
 #include "manager/state/cluster_state.h"
 
 // How a node's record tracks a rollback of its store, so that the disk which ran before it can
-// return. docs/internals/replication.md gives the rules.
+// return. model/README.md gives the rules.
 namespace steadydisk {
 
 bool is_mark_lower(const proto::StoreMark& left, const proto::StoreMark& right);

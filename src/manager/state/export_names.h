@@ -6,7 +6,7 @@
 #include "manager/state/cluster_state.h"
 
 // The tokens and marks of the gateways' exports. From cluster version 4 on, the end of an export is
-// never durable before its mark. See docs/internals/attachments.md, "Export names".
+// never durable before its mark. See docs/internals/attachments.md.
 namespace steadydisk {
 
 // `gateway_name` is the volume's gateway, or the destination of its migration.

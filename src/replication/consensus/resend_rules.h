@@ -5,7 +5,7 @@
 #include "replication/member/member_context.h"
 
 // A resend may be answered as a duplicate only if two members have stored its real data.
-// docs/internals/replication.md gives the rules.
+// model/README.md gives the rules.
 namespace steadydisk {
 
 // One doubt notice for each doubtful write that the gateway may still resend. A notice is an empty

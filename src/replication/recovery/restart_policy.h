@@ -9,7 +9,7 @@
 #include "wire/peer_messages.h"
 
 // The rules by which a restarted voter may vote again, as pure functions.
-// docs/internals/replication.md explains them.
+// model/README.md explains them.
 namespace steadydisk {
 
 inline constexpr Duration kSilentVoterTimeout = 200ms;

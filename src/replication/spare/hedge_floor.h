@@ -8,7 +8,7 @@
 namespace steadydisk {
 
 // The part of a restart check that bounds the secured entries which the voter may have forgotten:
-// it may have confirmed them from memory. docs/internals/replication.md gives the rules.
+// it may have confirmed them from memory. model/README.md gives the rules.
 class HedgeFloor {
  public:
   // What the restart check knows.

@@ -8,7 +8,7 @@ namespace steadydisk {
 
 // The part of a primary that secures late writes. An index is secured once the spare and a voter in
 // another rack hold the log through it durably, and a backup has received it. It will then commit,
-// so its mutations can be answered. docs/internals/replication.md gives the rules.
+// so its mutations can be answered. model/README.md gives the rules.
 class Hedger {
  public:
   // `first_index` is the term's barrier. `on_local_sync` receives the device's latency in

@@ -9,7 +9,7 @@ namespace steadydisk {
 
 // Retries the repair of a member's UnrepairedBlocks, and exists only while is_needed(). A pass
 // probes the other members, scans the blocks, and requests each corrupt version from every member
-// that has answered. docs/internals/replication.md gives the rule for a lost version.
+// that has answered. model/README.md gives the rule for a lost version.
 class RepairRetrier {
  public:
   explicit RepairRetrier(MemberContext& context);
