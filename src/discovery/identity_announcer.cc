@@ -66,8 +66,8 @@ void IdentityAnnouncer::relay_heartbeat(const std::string& gateway_name,
 std::unique_ptr<DiscoveryLink> IdentityAnnouncer::create_link(const std::string& address) {
   const auto answer_query = [this, address](const proto::DiscoveryMessage& query) {
     if (query.identity().kind() == proto::IdentityMessage::QUERY) {
-      // A slow relay can return the query of this process's own start.
-      if (query.identity().location() != identity_.location) {
+      // Any other query can be a delayed one of a dead predecessor, or of this process's own start.
+      if (query.identity().is_refused()) {
         duplicate_.record_location(query.identity().location(), runtime_.loop.get_time());
       }
       proto::DiscoveryMessage answer = query;

@@ -28,7 +28,7 @@ class IdentityAnnouncer {
   void relay_heartbeat(const proto::RelayedHeartbeat& heartbeat);
   // The same for the links and faults of a gateway.
   void relay_heartbeat(const std::string& gateway_name, const proto::GatewayHeartbeat& heartbeat);
-  // Of the last process that was told that this one is running. Empty if that was long ago.
+  // Of the last process that has confirmed its refusal. Empty if that was long ago.
   std::string get_duplicate_location() const {
     return duplicate_.get_location(runtime_.loop.get_time());
   }

@@ -1,6 +1,7 @@
 #include "discovery/identity_check.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "discovery/discovery_link.h"
 
@@ -39,7 +40,12 @@ void IdentityCheck::add_relay(Runtime runtime, const std::string& address) {
     if (message.identity().identity() != identity_.key) {
       return;
     }
-    if (message.identity().kind() == proto::IdentityMessage::ABSENT) {
+    if (is_refused_) {
+      if (message.identity().kind() == proto::IdentityMessage::RUNNING &&
+          message.identity().is_refused()) {
+        timer_.start(0ns, [this] { finish_check(true); });
+      }
+    } else if (message.identity().kind() == proto::IdentityMessage::ABSENT) {
       first_absence_time_ = std::min(first_absence_time_, loop_.get_time());
       record_answer(relay, Answer::kAbsent);
     } else {
@@ -58,11 +64,13 @@ void IdentityCheck::send_query(Relay& relay) const {
   message.mutable_identity()->set_kind(proto::IdentityMessage::QUERY);
   message.mutable_identity()->set_identity(identity_.key);
   message.mutable_identity()->set_location(identity_.location);
+  message.mutable_identity()->set_is_refused(is_refused_);
   relay.link->send(message);
 }
 
 void IdentityCheck::record_answer(Relay& relay, Answer answer) {
-  if (relay.answer != Answer::kRunning && std::exchange(relay.answer, answer) != answer) {
+  if (!is_refused_ && relay.answer != Answer::kRunning &&
+      std::exchange(relay.answer, answer) != answer) {
     timer_.start(0ns, [this] { finish_if_decided(); });
   }
 }
@@ -77,10 +85,13 @@ void IdentityCheck::finish_if_decided() {
       has_answer(Answer::kRelayed) ||
       (has_answer(Answer::kAbsent) && now - kAbsenceTimeout < first_absence_time_) ||
       (has_answer(Answer::kNone) && now - kSilentRelayTimeout < first_absence_time_);
-  if (has_answer(Answer::kRunning) || !is_waiting || now - start_time_ >= kTimeout) {
-    const bool is_duplicate = has_answer(Answer::kRunning);
-    relays_.clear();
-    std::exchange(on_done_, nullptr)(is_duplicate);
+  if (has_answer(Answer::kRunning)) {
+    is_refused_ = true;
+    confirm_refusal(now + kTimeout);
+    return;
+  }
+  if (!is_waiting || now - start_time_ >= kTimeout) {
+    finish_check(false);
     return;
   }
   timer_.start(kQueryInterval, [this] {
@@ -91,6 +102,22 @@ void IdentityCheck::finish_if_decided() {
     }
     finish_if_decided();
   });
+}
+
+void IdentityCheck::confirm_refusal(Instant deadline) {
+  if (loop_.get_time() >= deadline) {
+    finish_check(true);
+    return;
+  }
+  timer_.start(kQueryInterval, [this, deadline] { confirm_refusal(deadline); });
+  for (Relay& relay : relays_) {
+    send_query(relay);
+  }
+}
+
+void IdentityCheck::finish_check(bool is_duplicate) {
+  relays_.clear();
+  std::exchange(on_done_, nullptr)(is_duplicate);
 }
 
 }  // namespace steadydisk

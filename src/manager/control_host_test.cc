@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "catalog/catalog.pb.h"
 #include "manager/manager_fixture.h"
 #include "simio/simulated_network.h"
 
@@ -88,6 +89,20 @@ TEST_F(ControlHostTest, CloneExitsAlthoughItReadsJustBeforeItsOriginalWrites) {
   start_clone();
   world_.run_for(20s);
   EXPECT_FALSE(clone_);
+}
+
+TEST_F(ControlHostTest, DelayedWriteOfADeadPredecessorNamesNoDuplicate) {
+  // Delayed writes of several predecessors can lower the count that the running process has read.
+  proto::ManagerRecord record;
+  record.set_process_id(1);
+  record.set_start_count(100);
+  record.set_location("a dead process");
+  for (int count = 0; count < 10; ++count) {
+    clone_store_->commit_transaction({}, {{"steadydisk/manager/other", record.SerializeAsString()}},
+                                     [](const auto&) {});
+    world_.run_for(5s);
+    ASSERT_THAT(read_status().duplicate_processes(), IsEmpty());
+  }
 }
 
 TEST_F(ControlHostTest, StandbyThatCannotReachEtcdCountsAsDown) {

@@ -331,13 +331,11 @@ class Simulation {
     return std::nullopt;
   }
 
-  // The delayed query of a node's or gateway's dead predecessor is a known issue.
   Violation check_duplicates(const proto::ClusterStatus& status) {
     for (const proto::DuplicateProcess& duplicate : status.duplicate_processes()) {
       const bool is_running_process =
           std::ranges::count(cluster_.get_hosts(), duplicate.location(), &Host::get_location) > 0;
-      if (is_running_process ||
-          (duplicate.role() == "manager" && !scenario_.has_feature(Feature::kClonedDaemons))) {
+      if (is_running_process || !scenario_.has_feature(Feature::kClonedDaemons)) {
         return "duplicate: the status invents " + duplicate.ShortDebugString();
       }
     }

@@ -108,20 +108,25 @@ void ControlHostMonitor::write_own_record() {
   record.set_start_count(start_count_);
   record.set_key_provider(key_provider_);
   record.set_duplicate_process_id(duplicate_process_id_);
+  record.set_observed_process_id(observed_process_id_);
   record.set_duplicate_location(duplicate_.get_location(runtime_.loop.get_time()));
   store_.commit_transaction(
       {}, {{std::string(kManagerKeyBegin) + options_.name, record.SerializeAsString()}},
       [](const auto&) {});
 }
 
-// The older of two processes names the newer one, which a delayed write of a dead one cannot do.
+// A process acts only on a record that has its own id. Its writer has read this process's record,
+// so both were alive at that time, which excludes the delayed write of a dead predecessor.
 void ControlHostMonitor::detect_duplicate(const proto::ManagerRecord& record) {
   if (record.process_id() == process_id_) {
     return;
   }
+  observed_process_id_ = record.process_id();
+  if (start_count_ == 0) {
+    return;
+  }
   if (std::pair(record.start_count(), record.process_id()) > std::pair(start_count_, process_id_)) {
-    // An equal count can be the delayed first write of a dead predecessor.
-    if (record.start_count() > start_count_) {
+    if (record.observed_process_id() == process_id_) {
       duplicate_.record_location(record.location(), runtime_.loop.get_time());
     }
     duplicate_process_id_ = record.process_id();
@@ -142,7 +147,7 @@ void ControlHostMonitor::record_managers(const std::vector<KeyValueStore::Item>&
     const std::string name = item.key.substr(kManagerKeyBegin.size());
     ManagerEntry& entry = managers_[name] = previous[name];
     entry.record.ParseFromString(item.value);
-    if (name == options_.name && start_count_ > 0 && entry.revision != item.revision) {
+    if (name == options_.name && entry.revision != item.revision) {
       detect_duplicate(entry.record);
     }
     if (entry.revision != 0) {

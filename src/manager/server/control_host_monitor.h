@@ -76,6 +76,7 @@ class ControlHostMonitor {
   uint64_t process_id_ = runtime_.get_random("control_host_monitor").draw_bits() | 1;
   uint64_t start_count_ = 0;  // Zero until the first read.
   uint64_t duplicate_process_id_ = 0;
+  uint64_t observed_process_id_ = 0;
   DuplicateSighting duplicate_;
   std::map<std::string, ManagerEntry> managers_;
   std::vector<ServerEntry> servers_;

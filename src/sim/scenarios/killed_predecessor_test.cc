@@ -1,5 +1,4 @@
 #include "sim/scenarios/cluster_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -25,7 +24,7 @@ TEST_F(KilledPredecessorTest, IsNotNamedAsADuplicate) {
     world.run_for(6s);
     is_named = get_status().duplicate_processes_size() > 0;
   }
-  run_expected_failure([&] { EXPECT_FALSE(is_named); });
+  EXPECT_FALSE(is_named);
 }
 
 }  // namespace
