@@ -34,7 +34,8 @@ function(use_precompiled_header target)
 endfunction()
 
 if(USE_PRECOMPILED_HEADERS)
-  # ccache needs a precompiled header that depends only on the contents of its inputs.
+  # ccache needs a precompiled header that depends only on the contents of its inputs. Those include
+  # comments, so the presets set CCACHE_COMMENTS.
   add_compile_options("SHELL:-Xclang -fno-pch-timestamp")
   add_precompiled_header(scenario_test sim_scenarios sim/scenarios/cluster_fixture.h)
   add_precompiled_header(sim "sim(_cluster|_workload|_test|$)" sim/cluster/cluster.h)
