@@ -24,6 +24,7 @@ The options were compared by reasoning, unless a row has numbers.
   `/etc/steadydisk`, which would have replaced it with its version from before a rotation, and lost every newer volume.
   A review found that. Each key now has its own immutable file, named after its id.
 - That file's directory lock also deadlocked `cluster up`, which holds the same lock.
+- Rotations created their keys on a manager, which [lost them](bug-rotated-keys-lost.md).
 - Only a rotation waited until every manager had the key. The first volume could thus depend on one host's file.
   Both now use `ProviderComparison`.
 - A reload's successor waited without a timeout for a key that its predecessor lacked.

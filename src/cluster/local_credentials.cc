@@ -35,7 +35,7 @@ Result<> prepare_key_file(const ClusterLayout& layout) {
   std::error_code ignored_error;
   return layout.get_manifest().is_encrypted &&
                  !std::filesystem::exists(layout.get_key_directory(), ignored_error)
-             ? create_key_directory(layout.get_key_directory())
+             ? create_key_directories({layout.get_key_directory()})
              : Result<>();
 }
 

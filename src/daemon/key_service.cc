@@ -28,8 +28,9 @@ Result<std::unique_ptr<KeyWrapper>> make_wrapper(const KeyProviderConfig& config
 void KeyProviderConfig::add_settings(SettingTable& table) {
   table.add_setting("key_directory", key_directory,
                     "Directory of the keys that wrap the volumes' keys");
-  table.add_setting("vault_key_url", vault.key_url,
-                    "Instead of key_file: https://HOST:PORT/v1/MOUNT/keys/NAME of a transit key");
+  table.add_setting(
+      "vault_key_url", vault.key_url,
+      "Instead of key_directory: https://HOST:PORT/v1/MOUNT/keys/NAME of a transit key");
   table.add_setting("vault_token_file", vault.token_path, "File that holds the Vault token");
   table.add_setting("vault_ca_file", vault.ca_path,
                     "Authority of Vault's certificate; default: the system's");
@@ -44,11 +45,12 @@ Result<std::unique_ptr<KeyService>> KeyService::start_service(EventLoop& loop,
 
 KeyService::KeyService(EventLoop& loop, std::unique_ptr<KeyWrapper> wrapper)
     : wrapper_(std::move(wrapper)),
-      provider_(
-          *wrapper_,
-          {.run_blocking_job =
-               [this](Callback<> job) { threads_.submit_job(std::move(job), /*is_urgent=*/false); },
-           .post_to_loop = [&loop](Callback<> callback) { loop.post(std::move(callback)); }}),
+      provider_(*wrapper_,
+                {.run_blocking_job =
+                     [this](Callback<> job, bool is_urgent) {
+                       threads_.submit_job(std::move(job), is_urgent);
+                     },
+                 .post_to_loop = [&loop](Callback<> callback) { loop.post(std::move(callback)); }}),
       threads_("key-provider", kThreadCount) {}
 
 }  // namespace steadydisk

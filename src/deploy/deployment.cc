@@ -137,19 +137,6 @@ Result<> check_control_hosts(const std::vector<ControlHost>& hosts) {
   return {};
 }
 
-// Every manager gets a copy of the first one's file.
-Result<> write_key_file(const fs::path& directory, const fs::path& first_directory) {
-  if (directory == first_directory) {
-    return create_key_directory(directory);
-  }
-  const fs::path source = fs::directory_iterator(first_directory)->path();
-  return create_private_directory(directory)
-      .and_then([&] { return read_file(source); })
-      .and_then([&](const std::string& text) {
-        return replace_file(directory / source.filename(), text);
-      });
-}
-
 Result<HostSetup> write_control_host(const fs::path& directory, const ControlHost& member,
                                      const std::vector<ControlHost>& members,
                                      const std::string& token, bool is_encrypted) {
@@ -164,12 +151,6 @@ Result<HostSetup> write_control_host(const fs::path& directory, const ControlHos
   }
   return write_daemon(directory, member.host, "manager",
                       {PeerRole::kManager, member.host, {member.address}}, config)
-      .and_then([&] {
-        return is_encrypted
-                   ? write_key_file(setup.directory / kKeyDirectory,
-                                    directory / "hosts" / members.front().host / kKeyDirectory)
-                   : Result<>();
-      })
       .and_then([&] {
         return tls::issue_credential(directory / "ca",
                                      {PeerRole::kEtcd, member.host, {member.address}},
@@ -342,7 +323,23 @@ Result<std::vector<HostSetup>> create_deployment(const fs::path& directory,
                  })
                  .map([&](const HostSetup& setup) { setups.push_back(setup); });
   }
-  return result.map([&] { return setups; });
+  return result
+      .and_then([&] {
+        return is_encrypted ? create_key_directories(list_key_directories(directory)) : Result<>();
+      })
+      .map([&] { return setups; });
+}
+
+std::vector<fs::path> list_key_directories(const fs::path& directory) {
+  std::vector<fs::path> directories;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(directory / "hosts", error)) {
+    if (fs::exists(entry.path() / "manager.toml", error)) {
+      directories.push_back(entry.path() / kKeyDirectory);
+    }
+  }
+  std::ranges::sort(directories);
+  return directories;
 }
 
 Result<HostSetup> add_nodes(const fs::path& directory, const std::vector<NodeDescription>& nodes) {

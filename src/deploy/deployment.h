@@ -51,6 +51,9 @@ Result<std::vector<HostSetup>> create_deployment(const std::filesystem::path& di
                                                  const std::vector<ControlHost>& control_hosts,
                                                  bool is_encrypted = false);
 
+// Where each control host's key files are, or would be. Empty if `directory` is no deployment.
+std::vector<std::filesystem::path> list_key_directories(const std::filesystem::path& directory);
+
 // These fail if the deployment has that name already.
 // `nodes` are on one host. Each node of that host, also an earlier one, gets its host_node_count.
 Result<HostSetup> add_nodes(const std::filesystem::path& directory,

@@ -162,12 +162,16 @@ def test_wrong_key_files_lose_nothing(make_cluster: ClusterFactory, tmp_path: Pa
     run("key", "init", keys)
     for command in (["volume", "create", "new", "--size", MIB], ["key", "rotate"],
                     ["snapshot", "import", tmp_path / "s.sdb", "new"],
-                    ["backup", "verify", "--repository", "offsite"],
-                    ["backup", "restore", "db@s", "new", "--repository", "offsite"],
                     ["volume", "salvage", "db", "--output", tmp_path / "image"]):
-        result = run(*command, check=False)
-        assert result.returncode == 1 and "lacks the wrapping key" in result.stderr, result
-    assert "verified 0" in run("backup", "verify", "--repository", "offsite", check=False).stdout
+        assert_failure(run(*command, "--json", check=False), "lacks the wrapping key")
+    # The one JSON document of a finished batch is its summary.
+    for command in (["backup", "verify"], ["backup", "restore", "db@s", "new"]):
+        result = run(*command, "--repository", "offsite", "--json", check=False)
+        batch = json.loads(result.stdout)
+        error, = batch["errors"]
+        assert result.returncode == 1 and "lacks the wrapping key" in error
+        assert error in result.stderr
+        assert (batch["failed_count"], batch["totals"]["backup_count"]) == (1, 0)
     assert [volume["name"] for volume in cluster.query_json("volume", "list")] == ["db"]
     shutil.rmtree(keys)
     shutil.copytree(key_copy, keys)

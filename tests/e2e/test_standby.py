@@ -3,6 +3,7 @@
 import os
 import random
 import re
+import shutil
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -20,14 +21,20 @@ OFFSITE = ("--repository", "offsite")
 class Sites:
     """The clusters `a` and `b`, which share the repository "offsite"."""
 
-    def __init__(self, directory: Path, a: Cluster, b: Cluster) -> None:
+    def __init__(self, directory: Path, a: Cluster, b: Cluster, is_encrypted: bool = False) -> None:
         self.directory = directory
         self.a, self.b = a, b
         (directory / "offsite").mkdir()
         for name, cluster in (("a", a), ("b", b)):
-            cluster.start_cluster(capacity="512MiB", tls=cluster is a)
+            cluster.start_cluster(capacity="512MiB", tls=cluster is a, is_encrypted=is_encrypted)
             cluster.run_command("repository", "add", "offsite", f"file://{directory}/offsite")
             (directory / f"{name}.toml").write_text(cluster.config_path.read_text())
+
+    def exchange_key_files(self) -> None:
+        for source, target in ((self.a, self.b), (self.b, self.a)):
+            for path in source.directory.glob("keys/*"):
+                if not (target.directory / "keys" / path.name).exists():
+                    shutil.copy(path, target.directory / "keys")
 
     def run_manual_section(self, heading: str) -> None:
         page = (REPOSITORY / "docs/operations/standby.md").read_text()
@@ -69,7 +76,12 @@ def sites(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Sites]:
         assert None not in [*a.get_pids().values(), *b.get_pids().values()]
 
 
-def test_manual_survives_the_loss_of_a_site_and_fails_back_incrementally(sites):
+@pytest.mark.parametrize("is_encrypted", [False, True])
+def test_manual_survives_the_loss_of_a_site_and_fails_back_incrementally(
+        request, make_cluster, tmp_path, is_encrypted):
+    sites = (Sites(tmp_path, make_cluster("a"), make_cluster("b"), is_encrypted) if is_encrypted
+             else request.getfixturevalue("sites"))
+    sites.exchange_key_files()
     volumes = ["db-data", "db-log"]
     image = bytearray(random.randbytes(4 * MIB))
 
@@ -94,6 +106,9 @@ def test_manual_survives_the_loss_of_a_site_and_fails_back_incrementally(sites):
     for volume in volumes:
         sites.b.assert_contents(volume, image)
     image[:] = write_block(sites.b, 2)
+    if is_encrypted:
+        assert sites.b.query_json("key", "rotate")["encrypted_volume_count"] == len(volumes)
+        sites.exchange_key_files()
     sites.a.resume_cluster()
     sites.run_manual_section("The first site returns")
     demotion, = (snapshot for snapshot in sites.a.query_json("snapshot", "list", "db-log")

@@ -20,13 +20,30 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kWrappingKeyBytes = 32;
+constexpr std::string_view kDescriptionPrefix = "key files";
 
-Result<> write_new_key(const fs::path& directory, uint64_t number) {
-  const PlaintextKey source = PlaintextKey::generate_key();
-  const std::string key(source.get_bytes().substr(0, kWrappingKeyBytes));
-  return replace_file(
-      directory / fmt::format("{:06}-{:016x}.key", number, compute_check_value(key)),
-      absl::BytesToHexString(key) + "\n");
+using Keys = std::set<std::pair<uint64_t, std::string>>;  // With the numbers of their files.
+
+std::string generate_wrapping_key() {
+  return std::string(PlaintextKey::generate_key().get_bytes().substr(0, kWrappingKeyBytes));
+}
+
+Result<> write_keys(const KeyDirectories& directories, const Keys& keys) {
+  Result<> result;
+  for (const fs::path& directory : directories) {
+    result = result.and_then([&] { return create_private_directory(directory); });
+    for (const auto& entry : keys) {
+      const std::string& key = entry.second;
+      const fs::path path =
+          directory / fmt::format("{:06}-{:016x}.key", entry.first, compute_check_value(key));
+      // The newest file is always written, since an interrupted call may not have synced it.
+      if (std::error_code error; entry == *keys.rbegin() || !fs::exists(path, error)) {
+        result =
+            result.and_then([&] { return replace_file(path, absl::BytesToHexString(key) + "\n"); });
+      }
+    }
+  }
+  return result;
 }
 
 Result<std::string> read_key_file(const fs::path& path) {
@@ -51,6 +68,39 @@ Result<std::string> read_key_file(const fs::path& path) {
 
 std::string compute_key_id(const std::string& wrapping_key) {
   return fmt::format("file:{:016x}", compute_check_value(wrapping_key));
+}
+
+// The result is not empty. A damaged file is no error if another has the key `sufficient_id`.
+Result<Keys> read_keys(const fs::path& directory, std::string_view sufficient_id = {}) {
+  Keys keys;
+  Result<> readable;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    if (entry->path().extension() != ".key") {
+      continue;
+    }
+    const Result<std::string> key = read_key_file(entry->path());
+    if (!key) {
+      readable = tl::unexpected(key.error());
+      continue;
+    }
+    if (compute_key_id(*key) == sufficient_id) {
+      return Keys{{0, *key}};
+    }
+    const std::string name = entry->path().filename();
+    uint64_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number);
+    keys.emplace(number, *key);
+  }
+  if (!readable) {
+    return tl::unexpected(readable.error());
+  }
+  if (error || keys.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition, "cannot use key_directory={}: {}",
+                      directory.string(), error ? error.message() : "it has no .key file");
+  }
+  return keys;
 }
 
 // The result is empty if `input` fails the integrity check.
@@ -94,64 +144,32 @@ class KeyFileWrapper final : public KeyWrapper {
     });
   }
 
-  Result<> add_wrapping_key(std::string_view current_id) override {
-    return read_keys().and_then([&](const Keys& keys) {
-      const auto& [number, key] = *keys.rbegin();
-      return compute_key_id(key) == current_id ? write_new_key(directory_, uint64_t{number} + 1)
-                                               : Result<>();
+  Result<> prepare_rotation(std::string_view new_id) override {
+    return read_key("").and_then([&](const std::string& key) -> Result<> {
+      if (compute_key_id(key) != new_id) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "the newest wrapping key of the leading manager's key_directory={} is "
+                          "'{}', but that of the deployment directory is '{}'",
+                          directory_.string(), compute_key_id(key), new_id);
+      }
+      return {};
     });
   }
 
   Result<std::string> describe_keys() override {
-    return read_keys().map([](const Keys& keys) {
-      std::string ids;
+    return read_keys(directory_).map([](const Keys& keys) {
+      std::string description(kDescriptionPrefix);
       for (const auto& [number, key] : keys) {
-        ids += compute_key_id(key);
+        description += " " + compute_key_id(key);
       }
-      return fmt::format("key files (key_count={} digest={:016x})", keys.size(),
-                         compute_check_value(ids));
+      return description;
     });
   }
 
  private:
-  using Keys = std::set<std::pair<uint32_t, std::string>>;  // With the numbers of their files.
-
-  // The result is not empty. A damaged file is no error if another has the key `sufficient_id`.
-  Result<Keys> read_keys(std::string_view sufficient_id = {}) const {
-    Keys keys;
-    Result<> readable;
-    std::error_code error;
-    for (fs::directory_iterator entry(directory_, error);
-         !error && entry != fs::directory_iterator(); entry.increment(error)) {
-      if (entry->path().extension() != ".key") {
-        continue;
-      }
-      const Result<std::string> key = read_key_file(entry->path());
-      if (!key) {
-        readable = tl::unexpected(key.error());
-        continue;
-      }
-      if (compute_key_id(*key) == sufficient_id) {
-        return Keys{{0, *key}};
-      }
-      const std::string name = entry->path().filename();
-      uint32_t number = 0;
-      std::from_chars(name.data(), name.data() + name.size(), number);
-      keys.emplace(number, *key);
-    }
-    if (!readable) {
-      return tl::unexpected(readable.error());
-    }
-    if (error || keys.empty()) {
-      return make_error(ErrorCode::kFailedPrecondition, "cannot use key_directory={}: {}",
-                        directory_.string(), error ? error.message() : "it has no .key file");
-    }
-    return keys;
-  }
-
   // An empty `id` selects the newest key.
   Result<std::string> read_key(std::string_view id) const {
-    return read_keys(id).and_then([&](const Keys& keys) -> Result<std::string> {
+    return read_keys(directory_, id).and_then([&](const Keys& keys) -> Result<std::string> {
       const auto key = std::find_if(keys.rbegin(), keys.rend(), [&](const auto& entry) {
         return id.empty() || compute_key_id(entry.second) == id;
       });
@@ -168,11 +186,45 @@ class KeyFileWrapper final : public KeyWrapper {
 
 }  // namespace
 
-Result<> create_key_directory(const fs::path& directory) {
-  if (std::error_code error; !fs::is_empty(directory, error) && !error) {
-    return make_error(ErrorCode::kAlreadyExists, "{} exists and is not empty", directory.string());
+Result<> create_key_directories(const KeyDirectories& directories) {
+  for (const fs::path& directory : directories) {
+    if (std::error_code error; !fs::is_empty(directory, error) && !error) {
+      return make_error(ErrorCode::kAlreadyExists, "{} exists and is not empty",
+                        directory.string());
+    }
   }
-  return create_private_directory(directory).and_then([&] { return write_new_key(directory, 1); });
+  return write_keys(directories, {{1, generate_wrapping_key()}});
+}
+
+Result<std::string> add_key_file(const KeyDirectories& directories, std::string_view current_id) {
+  Keys keys;
+  for (const fs::path& directory : directories) {
+    if (std::error_code error; !fs::exists(directory, error) || fs::is_empty(directory, error)) {
+      continue;
+    }
+    Result<Keys> directory_keys = read_keys(directory);
+    if (!directory_keys) {
+      return tl::unexpected(directory_keys.error());
+    }
+    keys.merge(*directory_keys);
+  }
+  const auto is_current = [&](const auto& entry) {
+    return compute_key_id(entry.second) == current_id;
+  };
+  if (std::ranges::none_of(keys, is_current)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} lacks the wrapping key '{}': it is outdated, or of another cluster",
+                      directories.front().string(), current_id);
+  }
+  if (is_current(*keys.rbegin())) {
+    keys.emplace(keys.rbegin()->first + 1, generate_wrapping_key());
+  }
+  return write_keys(directories, keys).map([&] { return compute_key_id(keys.rbegin()->second); });
+}
+
+bool has_key_file(std::string_view description, std::string_view id) {
+  return description.starts_with(kDescriptionPrefix) &&
+         description.find(id) != std::string_view::npos;
 }
 
 std::unique_ptr<KeyWrapper> make_key_file_wrapper(fs::path directory) {

@@ -8,15 +8,17 @@ constexpr size_t kMaxPendingCount = 4096;
 }  // namespace
 
 template <typename Value, typename Function>
-void KeyProvider::run_operation(Callback<Result<Value>> on_done, Function operation) {
-  auto finish = [this, on_done = std::move(on_done)](Result<Value> result) mutable {
+void KeyProvider::run_operation(Callback<Result<Value>> on_done, Function operation,
+                                bool is_urgent) {
+  size_t& pending_count = is_urgent ? urgent_pending_count_ : pending_count_;
+  auto finish = [this, &pending_count, on_done = std::move(on_done)](Result<Value> result) mutable {
     environment_.post_to_loop(
-        [this, on_done = std::move(on_done), result = std::move(result)]() mutable {
-          --pending_count_;
+        [&pending_count, on_done = std::move(on_done), result = std::move(result)]() mutable {
+          --pending_count;
           on_done(std::move(result));
         });
   };
-  if (++pending_count_ > kMaxPendingCount) {
+  if (++pending_count > kMaxPendingCount) {
     finish(make_error(ErrorCode::kUnavailable, "{} requests await the key provider",
                       kMaxPendingCount));
     return;
@@ -24,7 +26,8 @@ void KeyProvider::run_operation(Callback<Result<Value>> on_done, Function operat
   environment_.run_blocking_job(
       [finish = std::move(finish), operation = std::move(operation)]() mutable {
         finish(operation());
-      });
+      },
+      is_urgent);
 }
 
 Result<> KeyProvider::check_reference(const proto::WrappedKey& reference) {
@@ -35,12 +38,17 @@ Result<> KeyProvider::check_reference(const proto::WrappedKey& reference) {
       .map([](const PlaintextKey&) {});
 }
 
+Result<proto::WrappedKey> KeyProvider::wrap_like_reference(const PlaintextKey& key,
+                                                           const proto::WrappedKey& reference) {
+  return check_reference(reference).and_then(
+      [&] { return wrap_and_verify(key, get_wrapping_key_id(reference.ciphertext())); });
+}
+
 Result<proto::WrappedKey> KeyProvider::wrap_and_verify(const PlaintextKey& key,
-                                                       const proto::WrappedKey& reference) {
+                                                       std::string_view wrapping_key_id) {
   proto::WrappedKey wrapped;
   wrapped.set_check_value(key.get_check_value());
-  return check_reference(reference)
-      .and_then([&] { return wrapper_.wrap_key(key, get_wrapping_key_id(reference.ciphertext())); })
+  return wrapper_.wrap_key(key, wrapping_key_id)
       .and_then([&](const std::string& ciphertext) {
         wrapped.set_ciphertext(ciphertext);
         return check_reference(wrapped);
@@ -48,14 +56,16 @@ Result<proto::WrappedKey> KeyProvider::wrap_and_verify(const PlaintextKey& key,
       .map([&] { return wrapped; });
 }
 
-void KeyProvider::unwrap_key(const proto::WrappedKey& key, Callback<Result<PlaintextKey>> on_done) {
-  run_operation(std::move(on_done),
-                [this, key] { return wrapper_.unwrap_key(key.ciphertext(), key.check_value()); });
+void KeyProvider::unwrap_key(const proto::WrappedKey& key, bool is_urgent,
+                             Callback<Result<PlaintextKey>> on_done) {
+  run_operation(
+      std::move(on_done),
+      [this, key] { return wrapper_.unwrap_key(key.ciphertext(), key.check_value()); }, is_urgent);
 }
 
 void KeyProvider::create_key(const proto::WrappedKey& reference, WrappedKeyCallback on_done) {
   run_operation(std::move(on_done), [this, reference] {
-    return wrap_and_verify(environment_.generate_key(), reference);
+    return wrap_like_reference(environment_.generate_key(), reference);
   });
 }
 
@@ -63,18 +73,21 @@ void KeyProvider::rewrap_key(const proto::WrappedKey& key, const proto::WrappedK
                              WrappedKeyCallback on_done) {
   run_operation(std::move(on_done), [this, key, reference] {
     return wrapper_.unwrap_key(key.ciphertext(), key.check_value())
-        .and_then(
-            [&](const PlaintextKey& plaintext) { return wrap_and_verify(plaintext, reference); });
+        .and_then([&](const PlaintextKey& plaintext) {
+          return wrap_like_reference(plaintext, reference);
+        });
   });
 }
 
-void KeyProvider::advance_reference(const proto::WrappedKey& reference,
+void KeyProvider::advance_reference(const proto::WrappedKey& reference, const std::string& new_id,
                                     WrappedKeyCallback on_done) {
-  run_operation(std::move(on_done), [this, reference] {
+  run_operation(std::move(on_done), [this, reference, new_id] {
+    // Without a reference, the provider's first key is still unused.
     return check_reference(reference)
-        .and_then(
-            [&] { return wrapper_.add_wrapping_key(get_wrapping_key_id(reference.ciphertext())); })
-        .and_then([&] { return wrap_and_verify(environment_.generate_key(), {}); });
+        .and_then([&] {
+          return reference.check_value() == 0 ? Result<>() : wrapper_.prepare_rotation(new_id);
+        })
+        .and_then([&] { return wrap_and_verify(environment_.generate_key(), new_id); });
   });
 }
 

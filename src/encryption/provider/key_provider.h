@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <string>
+#include <string_view>
 #include <utility>
 
 #include "base/callback.h"
@@ -18,8 +19,9 @@ class KeyProvider {
   using WrappedKeyCallback = Callback<Result<proto::WrappedKey>>;
 
   struct Environment {
-    std::function<void(Callback<>)> run_blocking_job;  // No job may outlive the provider.
-    std::function<void(Callback<>)> post_to_loop;      // Called on any thread.
+    // No job may outlive the provider. Urgent jobs start before all others.
+    std::function<void(Callback<>, bool is_urgent)> run_blocking_job;
+    std::function<void(Callback<>)> post_to_loop;  // Called on any thread.
     std::function<PlaintextKey()> generate_key = PlaintextKey::generate_key;
   };
 
@@ -27,28 +29,34 @@ class KeyProvider {
   KeyProvider(KeyWrapper& wrapper, Environment environment)
       : wrapper_(wrapper), environment_(std::move(environment)) {}
 
-  void unwrap_key(const proto::WrappedKey& key, Callback<Result<PlaintextKey>> on_done);
+  // An urgent call, as for a waiting guest, does not queue behind the others or share their limit.
+  void unwrap_key(const proto::WrappedKey& key, bool is_urgent,
+                  Callback<Result<PlaintextKey>> on_done);
   // These two wrap with the wrapping key of `reference`, or with the newest if that is empty. They
   // fail unless the wrapper can unwrap `reference`.
   void create_key(const proto::WrappedKey& reference, WrappedKeyCallback on_done);
   void rewrap_key(const proto::WrappedKey& key, const proto::WrappedKey& reference,
                   WrappedKeyCallback on_done);
-  // Returns a reference with a newer wrapping key.
-  void advance_reference(const proto::WrappedKey& reference, WrappedKeyCallback on_done);
+  // Returns a reference with a newer wrapping key. `new_id` is as in KeyWrapper.
+  void advance_reference(const proto::WrappedKey& reference, const std::string& new_id,
+                         WrappedKeyCallback on_done);
   // As in KeyWrapper.
   void describe_keys(Callback<Result<std::string>> on_done);
 
  private:
   template <typename Value, typename Function>
-  void run_operation(Callback<Result<Value>> on_done, Function operation);
-  // These two block.
+  void run_operation(Callback<Result<Value>> on_done, Function operation, bool is_urgent = false);
+  // These three block.
+  Result<proto::WrappedKey> wrap_like_reference(const PlaintextKey& key,
+                                                const proto::WrappedKey& reference);
   Result<> check_reference(const proto::WrappedKey& reference);
   Result<proto::WrappedKey> wrap_and_verify(const PlaintextKey& key,
-                                            const proto::WrappedKey& reference);
+                                            std::string_view wrapping_key_id);
 
   KeyWrapper& wrapper_;
   Environment environment_;
   size_t pending_count_ = 0;
+  size_t urgent_pending_count_ = 0;
 };
 
 }  // namespace steadydisk

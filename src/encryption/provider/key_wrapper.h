@@ -17,8 +17,9 @@ class KeyWrapper {
   virtual Result<std::string> wrap_key(const PlaintextKey& key,
                                        std::string_view wrapping_key_id) = 0;
   virtual Result<PlaintextKey> unwrap_key(const std::string& ciphertext, uint64_t check_value) = 0;
-  // Makes sure that a wrapping key newer than `current_id` is durable. It removes none.
-  virtual Result<> add_wrapping_key(std::string_view current_id) = 0;
+  // Succeeds once the key of a rotation is the newest, and durable. A key service creates that key.
+  // Key files must have it already, as `new_id`. No key is removed.
+  virtual Result<> prepare_rotation(std::string_view new_id) = 0;
   // Equal in wrappers that have the same keys. It reveals none, and uses no network.
   virtual Result<std::string> describe_keys() = 0;
 };

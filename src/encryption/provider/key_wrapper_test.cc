@@ -3,8 +3,11 @@
 
 #include <filesystem>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "encryption/provider/key_file.h"
+#include "encryption/provider/key_provider.h"
 #include "encryption/provider/vault_transit.h"
 #include "posix/files.h"
 
@@ -45,19 +48,58 @@ TEST_F(KeyFileTest, RefusesEveryDamagedCiphertext) {
 
 TEST_F(KeyFileTest, AddsOneKeyAndKeepsTheOldOne) {
   const std::string_view old_id = get_wrapping_key_id(kCiphertext);
-  ASSERT_TRUE(wrapper_->add_wrapping_key(old_id));
-  ASSERT_TRUE(wrapper_->add_wrapping_key(old_id));
+  const std::string new_id = add_key_file({directory_}, old_id).value();
+  EXPECT_EQ(add_key_file({directory_}, old_id).value(), new_id);
   ASSERT_TRUE(replace_file(path_, line_));  // As by a copy of the original directory.
-  EXPECT_NE(wrapper_->describe_keys()->find("key_count=2"), std::string::npos);
+  EXPECT_EQ(wrapper_->describe_keys().value(), fmt::format("key files {} {}", old_id, new_id));
   const PlaintextKey key = wrapper_->unwrap_key(kCiphertext, kCheckValue).value();
   EXPECT_EQ(wrapper_->wrap_key(key, old_id).value(), kCiphertext);
   EXPECT_NE(get_wrapping_key_id(wrapper_->wrap_key(key, "").value()), old_id);
 }
 
+TEST_F(KeyFileTest, ManagerRotatesOnlyToTheNamedNewestKey) {
+  const std::string_view old_id = get_wrapping_key_id(kCiphertext);
+  EXPECT_FALSE(wrapper_->prepare_rotation(""));
+  const std::string new_id = add_key_file({directory_}, old_id).value();
+  EXPECT_FALSE(wrapper_->prepare_rotation(""));
+  EXPECT_FALSE(wrapper_->prepare_rotation(old_id));
+  EXPECT_TRUE(wrapper_->prepare_rotation(new_id));
+}
+
+TEST_F(KeyFileTest, RepetitionCompletesAnInterruptedAddition) {
+  const std::string_view old_id = get_wrapping_key_id(kCiphertext);
+  const std::string new_id = add_key_file({directory_}, old_id).value();
+  const std::string other_directory = directory_ + "/other";
+  EXPECT_EQ(add_key_file({other_directory, directory_}, old_id).value(), new_id);
+  EXPECT_EQ(make_key_file_wrapper(other_directory)->describe_keys().value(),
+            wrapper_->describe_keys().value());
+}
+
+TEST_F(KeyFileTest, UrgentUnwrappingIsNotLimitedByPendingCreations) {
+  std::vector<Callback<>> other_jobs;
+  KeyProvider provider(*wrapper_, {.run_blocking_job =
+                                       [&](Callback<> job, bool is_urgent) {
+                                         is_urgent ? job() : other_jobs.push_back(std::move(job));
+                                       },
+                                   .post_to_loop = [](Callback<> callback) { callback(); }});
+  bool is_refused = false;
+  while (!is_refused) {
+    provider.create_key({}, [&](const Result<proto::WrappedKey>& key) { is_refused = !key; });
+  }
+  proto::WrappedKey key;
+  key.set_ciphertext(kCiphertext);
+  key.set_check_value(kCheckValue);
+  bool is_unwrapped = false;
+  provider.unwrap_key(key, /*is_urgent=*/true, [&](const Result<PlaintextKey>& result) {
+    is_unwrapped = result.has_value();
+  });
+  EXPECT_TRUE(is_unwrapped);
+}
+
 TEST_F(KeyFileTest, RefusesAndKeepsAMalformedOrPublicFile) {
   for (const std::string& text : {std::string(), line_ + "abc", "x" + line_.substr(1)}) {
     ASSERT_TRUE(replace_file(path_, text));
-    EXPECT_FALSE(wrapper_->add_wrapping_key(get_wrapping_key_id(kCiphertext)));
+    EXPECT_FALSE(add_key_file({directory_}, get_wrapping_key_id(kCiphertext)));
     EXPECT_EQ(read_file(path_).value(), text);
   }
   ASSERT_TRUE(replace_file(path_, line_));

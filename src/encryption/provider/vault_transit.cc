@@ -58,7 +58,7 @@ class VaultWrapper final : public KeyWrapper {
         });
   }
 
-  Result<> add_wrapping_key(std::string_view /*current_id*/) override {
+  Result<> prepare_rotation(std::string_view /*new_id*/) override {
     return post_request(options_.key_url + "/rotate", nlohmann::json::object())
         .map([](const nlohmann::json&) {});
   }

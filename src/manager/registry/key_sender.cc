@@ -37,7 +37,7 @@ void KeySender::send_key(ConnectionId id, VolumeId volume_id) {
     context_.send_when_durable(id, std::move(message));
   });
   if (const Result<KeyProvider*> provider = get_key_provider(context_.options)) {
-    (*provider)->unwrap_key(context_.state.get_volume(volume_id).record.key(),
+    (*provider)->unwrap_key(context_.state.get_volume(volume_id).record.key(), /*is_urgent=*/true,
                             std::move(send_delivery));
   } else {
     send_delivery(tl::unexpected(provider.error()));

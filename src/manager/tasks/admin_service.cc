@@ -310,7 +310,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kUnwrapKey:
       return plan_key_unwrapping(context_, request);
     case proto::AdminRequest::kRotateKeys:
-      return plan_key_rotation(context_);
+      return plan_key_rotation(context_, request.rotate_keys());
     case proto::AdminRequest::kGetKeyStatus:
       *reply.mutable_key_status() = get_key_status(context_);
       return AdminTasks{};

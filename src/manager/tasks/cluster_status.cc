@@ -15,6 +15,7 @@
 #include "manager/state/unrepaired_groups.h"
 #include "manager/state/volume_reports.h"
 #include "manager/tasks/availability_assessment.h"
+#include "manager/tasks/key_tasks.h"
 #include "manager/tasks/node_tasks.h"
 #include "manager/tasks/redundancy_risks.h"
 #include "manager/tasks/spare_assessment.h"
@@ -262,6 +263,7 @@ class StatusService::StatusBuilder {
       add_cause("a second process with the identity of {} {} was refused: {}", duplicate.role(),
                 duplicate.name(), duplicate.location());
     }
+    is_degraded_ |= add_missing_key_causes(context_, status_);
     add_upgrade_status(context_, status_);
     status_.set_provisioned_bytes(context_.state.get_tenants().get_provisioned_bytes());
     context_.state.get_tenants().list_tenants("", *status_.mutable_tenants());

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/tenant_name.h"
+#include "encryption/provider/key_file.h"
 #include "manager/server/key_access.h"
 
 namespace steadydisk {
@@ -48,7 +49,8 @@ class UnwrapKeyTask final : public AdminTask {
  private:
   const std::optional<Result<PlaintextKey>>& poll_key() const {
     return key_.poll_result([&](auto on_done) {
-      context_.options.key_provider->unwrap_key(request_.key(), std::move(on_done));
+      context_.options.key_provider->unwrap_key(request_.key(), /*is_urgent=*/false,
+                                                std::move(on_done));
     });
   }
 
@@ -58,8 +60,11 @@ class UnwrapKeyTask final : public AdminTask {
 
 class AdvanceWrappingKeyTask final : public AdminTask {
  public:
-  AdvanceWrappingKeyTask(const AdminContext& context, std::shared_ptr<Outcome> outcome)
-      : AdminTask(context, "the wrapping key"), outcome_(std::move(outcome)) {}
+  AdvanceWrappingKeyTask(const AdminContext& context, std::string new_id,
+                         std::shared_ptr<Outcome> outcome)
+      : AdminTask(context, "the wrapping key"),
+        new_id_(std::move(new_id)),
+        outcome_(std::move(outcome)) {}
 
   Outcome advance_task(bool is_expired) override { return *outcome_ = advance_key(is_expired); }
 
@@ -67,7 +72,7 @@ class AdvanceWrappingKeyTask final : public AdminTask {
   Outcome advance_key(bool is_expired) {
     KeyProvider& provider = *context_.options.key_provider;
     const auto& reference = reference_.poll_result([&](auto on_done) {
-      provider.advance_reference(get_reference_key(context_), std::move(on_done));
+      provider.advance_reference(get_reference_key(context_), new_id_, std::move(on_done));
     });
     if (Outcome added = await_provider(reference, is_expired); !added || !*added) {
       return added;
@@ -79,6 +84,7 @@ class AdvanceWrappingKeyTask final : public AdminTask {
     return Result<>();
   }
 
+  std::string new_id_;
   std::shared_ptr<Outcome> outcome_;
   PendingResult<proto::WrappedKey> reference_;
   ProviderComparison comparison_;
@@ -212,11 +218,13 @@ Result<AdminTasks> plan_key_unwrapping(const AdminContext& context,
   });
 }
 
-Result<AdminTasks> plan_key_rotation(const AdminContext& context) {
+Result<AdminTasks> plan_key_rotation(const AdminContext& context,
+                                     const proto::RotateKeys& request) {
   return check_can_wrap(context).map([&] {
     const auto outcome = std::make_shared<TaskOutcome>();
     AdminTasks tasks;
-    tasks.push_back(std::make_unique<AdvanceWrappingKeyTask>(context, outcome));
+    tasks.push_back(
+        std::make_unique<AdvanceWrappingKeyTask>(context, request.wrapping_key_id(), outcome));
     for (const auto& [name, volume] : context.state.get_volumes()) {
       if (get_layout(volume->record).is_encrypted()) {
         tasks.push_back(std::make_unique<RewrapKeyTask>(context, volume->record, outcome));
@@ -224,6 +232,21 @@ Result<AdminTasks> plan_key_rotation(const AdminContext& context) {
     }
     return tasks;
   });
+}
+
+bool add_missing_key_causes(const LeaderContext& context, proto::ClusterStatus& status) {
+  const std::string_view id = get_wrapping_key_id(get_reference_key(context).ciphertext());
+  bool is_missing = false;
+  for (const proto::KeyStatus::Manager& manager : context.control_hosts.list_key_providers()) {
+    if (is_key_file_id(id) && !has_key_file(manager.provider(), id)) {
+      is_missing = true;
+      status.add_causes(fmt::format(
+          "manager {} cannot use the current wrapping key '{}': copy its key files from the "
+          "deployment directory of the last `key rotate`",
+          manager.name(), id));
+    }
+  }
+  return is_missing;
 }
 
 proto::KeyStatus get_key_status(const LeaderContext& context) {

@@ -53,7 +53,9 @@ TaskOutcome assign_volume_key(const LeaderContext& context, const proto::CreateV
 
 Result<AdminTasks> plan_key_unwrapping(const AdminContext& context,
                                        const proto::AdminRequest& request);
-Result<AdminTasks> plan_key_rotation(const AdminContext& context);
+Result<AdminTasks> plan_key_rotation(const AdminContext& context, const proto::RotateKeys& request);
+// Returns true if a manager lacks the current key file.
+bool add_missing_key_causes(const LeaderContext& context, proto::ClusterStatus& status);
 proto::KeyStatus get_key_status(const LeaderContext& context);
 
 }  // namespace steadydisk

@@ -205,7 +205,8 @@ KeyProvider::Environment ManagerHost::make_key_environment() {
     std::ranges::generate(bytes, [&] { return static_cast<char>(random.draw_bits()); });
     return PlaintextKey::parse_key(bytes, compute_check_value(bytes)).value();
   };
-  return {run_later, run_later, generate_key};
+  return {[run_later](Callback<> job, bool /*is_urgent*/) { run_later(std::move(job)); }, run_later,
+          generate_key};
 }
 
 void ManagerHost::create_daemon() {

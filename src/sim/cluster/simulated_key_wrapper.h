@@ -26,7 +26,7 @@ class SimulatedKeyWrapper final : public KeyWrapper {
                                            check_value);
     });
   }
-  Result<> add_wrapping_key(std::string_view /*current_id*/) override {
+  Result<> prepare_rotation(std::string_view /*new_id*/) override {
     return check_available().map([&] { ++version_; });
   }
   Result<std::string> describe_keys() override { return "simulated"; }
