@@ -10,6 +10,7 @@ GroupCommand::GroupCommand(NodePool& pool, GroupId group_id, std::vector<Member>
                            Operation operation, Callback<Result<CommitReply>> on_done,
                            bool is_handoff)
     : stream_(pool, group_id, std::move(members), kCommandTimeout, *this),
+      start_time_(pool.get_time()),
       is_handoff_(is_handoff),
       on_done_(std::move(on_done)) {
   if (is_handoff) {

@@ -27,6 +27,7 @@ class GroupCommand final : private CommitStream::Observer {
   void set_members(std::vector<Member> members) {
     stream_.get_locator().set_placement(std::move(members));
   }
+  Instant get_start_time() const { return start_time_; }
 
  private:
   void handle_fenced(AttachmentEpoch attachment) override;
@@ -34,6 +35,7 @@ class GroupCommand final : private CommitStream::Observer {
   void finish_command(Result<CommitReply> result);
 
   CommitStream stream_;
+  Instant start_time_;
   bool is_handoff_;
   uint32_t failure_count_ = 0;
   Callback<Result<CommitReply>> on_done_;

@@ -43,6 +43,16 @@ bool may_commit(const ClusterState& state, const GroupEntry& group) {
          std::ranges::any_of(group.record.voters(), is_unreported);
 }
 
+// An idle group elects no primary by itself, and the manager's command can wait in its own backlog.
+// So only an unanswered command shows that voters which look usable are not.
+bool awaits_command(const ClusterState& state, const GroupEntry& group, Instant now) {
+  return assess_group(state, group).may_commit() &&
+         std::ranges::none_of(group.commits, [&](const CommitProgress& progress) {
+           return progress.command &&
+                  progress.command->get_start_time() <= now - kUnavailabilityDelay;
+         });
+}
+
 // The catalog's voters are the plan, which the group cannot adopt without its former quorum.
 std::string describe_outgoing_voters(const ClusterState& state, const GroupEntry& group) {
   std::vector<std::string> names;
@@ -92,6 +102,9 @@ std::optional<std::string> describe_group_stall(const ClusterState& state, const
     return fmt::format("no copy of group {} acknowledges its primary on {}{}", group.record.id(),
                        state.get_node(primary->member.node_id).record.name(),
                        describe_outgoing_voters(state, group));
+  }
+  if (awaits_command(state, group, now)) {
+    return std::nullopt;
   }
   std::vector<std::string> names;
   for (const proto::MemberRecord& voter : group.record.voters()) {
