@@ -71,19 +71,22 @@ class ControlPlaneRun : private LoadRun {
     }
     directory_ = *directory;
     report_.setup = {{"scale", options_.scale},
+                     {"tls", options_.has_tls},
                      {"host_count", host_count_},
                      {"disk_count", host_count_ * shape_.disks_per_host}};
     begin_step(fmt::format("starting {} emulated hosts", host_count_));
     const auto started =
         LocalCluster::start_cluster(directory_, {.manager_count = kManagerCount,
                                                  .capacity_bytes = 0,
+                                                 .has_tls = options_.has_tls,
                                                  .manager_settings = options_.manager_settings,
                                                  .is_control_plane_only = true,
                                                  .program_path = options_.program_path})
             .and_then([&](LocalCluster cluster) {
               cluster_ = std::move(cluster);
               return EmulatedFleet::create_fleet(cluster_->get_client_config().manager_addresses,
-                                                 host_count_, shape_.rack_count);
+                                                 cluster_->get_authority_directory(), host_count_,
+                                                 shape_.rack_count);
             })
             .map([&](std::unique_ptr<EmulatedFleet> fleet) { fleet_ = std::move(fleet); });
     if (check_result(started)) {
@@ -313,12 +316,12 @@ class ControlPlaneRun : private LoadRun {
   }
 
   ClusterProcess find_leader() {
-    const std::vector<std::string> addresses = cluster_->get_client_config().manager_addresses;
+    const auto [addresses, tls_directory] = cluster_->get_client_config();
     std::vector<ClusterProcess> managers = cluster_->list_processes();
     std::erase_if(managers,
                   [](const ClusterProcess& process) { return process.role != "manager"; });
     for (size_t index = 0; index < addresses.size(); ++index) {
-      if (get_cluster_status({{addresses[index]}}, {.leader_timeout = 1s})) {
+      if (get_cluster_status({{addresses[index]}, tls_directory}, {.leader_timeout = 1s})) {
         return managers[index];
       }
     }

@@ -298,6 +298,10 @@ Result<LocalCluster> LocalCluster::open_cluster(const std::filesystem::path& dir
 
 ClientConfig LocalCluster::get_client_config() const { return layout_->get_client_config(); }
 
+std::filesystem::path LocalCluster::get_authority_directory() const {
+  return layout_->get_tls_directory("ca");
+}
+
 std::filesystem::path LocalCluster::get_client_config_path() const {
   return layout_->get_client_config_path();
 }

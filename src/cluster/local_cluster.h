@@ -40,6 +40,8 @@ class LocalCluster {
 
   ClientConfig get_client_config() const;
   std::filesystem::path get_client_config_path() const;
+  // Empty without TLS.
+  std::filesystem::path get_authority_directory() const;
 
   // Ordered by role (etcd, managers, nodes, gateways), then by index.
   std::vector<ClusterProcess> list_processes() const;

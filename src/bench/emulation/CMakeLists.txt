@@ -1,1 +1,1 @@
-add_component(bench_emulation DEPENDS steadydisk_control steadydisk_uring)
+add_component(bench_emulation DEPENDS steadydisk_control steadydisk_tls steadydisk_uring)

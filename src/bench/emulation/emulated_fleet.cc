@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <string_view>
 
+#include "tls/certificate_authority.h"
 #include "uring/process_runtime.h"
 
 namespace steadydisk::bench {
@@ -15,8 +16,10 @@ constexpr uint64_t kCapacityBytes = 4'000'000'000'000;
 }  // namespace
 
 Result<std::unique_ptr<EmulatedFleet>> EmulatedFleet::create_fleet(
-    std::vector<std::string> manager_addresses, uint32_t host_count, uint32_t rack_count) {
-  std::unique_ptr<EmulatedFleet> fleet(new EmulatedFleet(std::move(manager_addresses)));
+    std::vector<std::string> manager_addresses, std::filesystem::path authority_directory,
+    uint32_t host_count, uint32_t rack_count) {
+  std::unique_ptr<EmulatedFleet> fleet(
+      new EmulatedFleet(std::move(manager_addresses), std::move(authority_directory)));
   std::promise<Result<>> started;
   std::future<Result<>> result = started.get_future();
   fleet->thread_ = std::jthread(&EmulatedFleet::run_thread, fleet.get(), host_count, rack_count,
@@ -28,6 +31,22 @@ EmulatedFleet::~EmulatedFleet() {
   if (loop_ != nullptr) {
     loop_->post([this] { loop_->stop(); });
   }
+}
+
+Result<Runtime> EmulatedFleet::create_runtime(UringEventLoop& loop, Runtime base, PeerRole role,
+                                              const std::string& name) {
+  if (authority_directory_.empty()) {
+    return base;
+  }
+  const std::filesystem::path directory =
+      authority_directory_.parent_path() / fmt::format("{}-{}", name, tls_networks_.size());
+  return tls::issue_credential(authority_directory_, {role, name, {"127.0.0.1"}}, directory)
+      .and_then([&](const auto&) { return tls::Credential::load_directory(directory); })
+      .map([&](tls::Credential::Pointer credential) {
+        TlsNetwork& network = tls_networks_.emplace_back(loop, base.network, std::move(credential),
+                                                         std::vector{PeerRole::kManager});
+        return Runtime{loop, network, base.random, base.versions};
+      });
 }
 
 void EmulatedFleet::run_thread(uint32_t host_count, uint32_t rack_count,
@@ -47,8 +66,15 @@ void EmulatedFleet::run_thread(uint32_t host_count, uint32_t rack_count,
     registration.set_rack(fmt::format("rack-{}", index % rack_count));
     registration.set_store_id(index + 1);
     registration.set_capacity_bytes(kCapacityBytes);
-    result =
-        hosts_.emplace_back(process.get_runtime(), shared_, registration).node.start_listening();
+    const auto create_for_role = [&](PeerRole role) {
+      return create_runtime(**loop, process.get_runtime(), role, registration.name());
+    };
+    result = create_for_role(PeerRole::kNode).and_then([&](Runtime node_runtime) {
+      return create_for_role(PeerRole::kGateway).and_then([&](Runtime gateway_runtime) {
+        return hosts_.emplace_back(node_runtime, gateway_runtime, shared_, registration)
+            .node.start_listening();
+      });
+    });
   }
   loop_ = result ? loop->get() : nullptr;
   started.set_value(result);
@@ -56,6 +82,7 @@ void EmulatedFleet::run_thread(uint32_t host_count, uint32_t rack_count,
     (*loop)->run();
   }
   hosts_.clear();
+  tls_networks_.clear();
 }
 
 void EmulatedFleet::run_on_thread(std::function<void()> function) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <deque>
+#include <filesystem>
 #include <future>
 #include <thread>
 
 #include "bench/emulation/emulated_gateway.h"
 #include "bench/emulation/emulated_node.h"
+#include "tls/tls_network.h"
 #include "uring/uring_event_loop.h"
 
 namespace steadydisk::bench {
@@ -28,9 +30,12 @@ class EmulatedFleet {
     uint64_t rack_group_count = 0;  // Only complete copies count.
   };
 
-  // The hosts are not yet running. Host N is in rack N modulo `rack_count`.
+  // The hosts are not yet running. Host N is in rack N modulo `rack_count`. Unless
+  // `authority_directory` is empty, each process uses TLS with a credential that is issued beside
+  // it.
   static Result<std::unique_ptr<EmulatedFleet>> create_fleet(
-      std::vector<std::string> manager_addresses, uint32_t host_count, uint32_t rack_count);
+      std::vector<std::string> manager_addresses, std::filesystem::path authority_directory,
+      uint32_t host_count, uint32_t rack_count);
   ~EmulatedFleet();
 
   static std::string format_host_name(uint32_t index) { return fmt::format("host-{}", index); }
@@ -45,22 +50,29 @@ class EmulatedFleet {
 
  private:
   struct Host {
-    Host(Runtime runtime, EmulatedGroups& shared, const proto::RegisterNode& registration)
-        : node(runtime, shared, registration), gateway(runtime, registration.name()) {}
+    Host(Runtime node_runtime, Runtime gateway_runtime, EmulatedGroups& shared,
+         const proto::RegisterNode& registration)
+        : node(node_runtime, shared, registration), gateway(gateway_runtime, registration.name()) {}
 
     EmulatedNode node;
     EmulatedGateway gateway;
   };
 
-  explicit EmulatedFleet(std::vector<std::string> manager_addresses)
-      : manager_addresses_(std::move(manager_addresses)) {}
+  EmulatedFleet(std::vector<std::string> manager_addresses,
+                std::filesystem::path authority_directory)
+      : manager_addresses_(std::move(manager_addresses)),
+        authority_directory_(std::move(authority_directory)) {}
 
+  Result<Runtime> create_runtime(UringEventLoop& loop, Runtime base, PeerRole role,
+                                 const std::string& name);
   void run_thread(uint32_t host_count, uint32_t rack_count, std::promise<Result<>> started);
   void run_on_thread(std::function<void()> function);
 
   std::vector<std::string> manager_addresses_;
+  std::filesystem::path authority_directory_;
   UringEventLoop* loop_ = nullptr;  // Null if the thread has failed to start.
   EmulatedGroups shared_;
+  std::deque<TlsNetwork> tls_networks_;
   std::deque<Host> hosts_;
   std::jthread thread_;
 };
