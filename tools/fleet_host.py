@@ -6,8 +6,10 @@ See docs/reference/benchmarks.md.
 
 import argparse
 import collections
+import datetime
 import json
 import os
+import re
 import subprocess
 import sys
 import time
@@ -18,7 +20,8 @@ NODE_COUNTERS = ("rebuild_received_bytes", "device_written_bytes", "takeover_cou
                  "hedged_entry_count")
 STATUS_FIELDS = ("health", "degraded_group_count", "single_copy_group_count",
                  "unavailable_group_count", "unavailable_volume_count", "rebuild_remaining_bytes",
-                 "rebuild_limit", "used_bytes")
+                 "rebuild_limit", "used_bytes", "causes")
+LATE_REQUEST_PATTERN = re.compile(r"(\S+)Z info late (read|write): (.*)")
 
 
 def run_admin_command(arguments: argparse.Namespace, *command: str) -> Any:
@@ -112,6 +115,17 @@ def record_status(arguments: argparse.Namespace) -> None:
         time.sleep(arguments.interval)
 
 
+def print_slow_requests(arguments: argparse.Namespace) -> None:
+    """The gateway logs the slowest late request of each second, volume and cause."""
+    with (arguments.log_directory / "gateway.log").open(errors="replace") as log:
+        for match in filter(None, map(LATE_REQUEST_PATTERN.match, log)):
+            fields = dict(re.findall(r"(\w+)=(\S+)", match[3]))
+            if int(fields.get("latency_us", 0)) >= 1000 * arguments.min_latency_ms:
+                end_time = datetime.datetime.fromisoformat(f"{match[1]}+00:00").timestamp()
+                print(json.dumps({"unix_seconds": int(end_time), "host": arguments.host,
+                                  "operation": match[2], **fields}))
+
+
 def parse_path(text: str) -> Path:
     return Path(text).absolute()
 
@@ -139,6 +153,10 @@ def main() -> int:
     command = commands.add_parser("record-status", help="print status summaries until killed")
     command.set_defaults(run=record_status)
     command.add_argument("--interval", type=float, default=1, metavar="SECONDS")
+    command = commands.add_parser("print-slow-requests", help="print the gateway's, with causes")
+    command.set_defaults(run=print_slow_requests)
+    command.add_argument("--log-directory", type=parse_path, required=True)
+    command.add_argument("--min-latency-ms", type=float, default=10)
     arguments = parser.parse_args()
     try:
         arguments.run(arguments)

@@ -69,6 +69,24 @@ def summarize_statuses(statuses: list[dict[str, Any]], interval: range) -> dict[
     return {"down_nodes": sorted(down_nodes), **+increases}
 
 
+def summarize_slow_requests(requests: list[dict[str, Any]], interval: range) -> dict[str, Any]:
+    requests_by_cause = collections.defaultdict(list)
+    for request in requests:
+        if request["unix_seconds"] in interval:
+            requests_by_cause[f"{request['operation']}.{request['cause']}"].append(request)
+    return {
+        cause: {
+            "disk_seconds": len(members),
+            "host_count": len({request["host"] for request in members}),
+            "slowest": max(members, key=lambda request: int(request["latency_us"])),
+        } for cause, members in sorted(requests_by_cause.items())
+    }
+
+
+def read_json_lines(path: Path) -> list[dict[str, Any]]:
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
 def merge_reports(paths: list[Path], phases: dict[str, range]) -> dict[str, Any]:
     totals = {name: Totals() for name in phases}
     failures = []
@@ -108,14 +126,20 @@ def main() -> int:
                         metavar="NAME=UNIX_SECONDS+SECONDS")
     parser.add_argument("--status", type=Path, metavar="FILE",
                         help="the output of `fleet_host.py record-status`")
+    parser.add_argument("--slow-requests", type=Path, metavar="FILE",
+                        help="the output of `fleet_host.py print-slow-requests` of all hosts")
     parser.add_argument("reports", type=Path, nargs="+", help="JSON, or JSON in a .xz file")
     arguments = parser.parse_args()
     phases = dict(arguments.phase)
     merged = merge_reports(arguments.reports, phases)
     if arguments.status:
-        statuses = [json.loads(line) for line in arguments.status.read_text().splitlines()]
+        statuses = read_json_lines(arguments.status)
         for name, phase in merged["phases"].items():
             phase["cluster"] = summarize_statuses(statuses, phases[name])
+    if arguments.slow_requests:
+        requests = read_json_lines(arguments.slow_requests)
+        for name, phase in merged["phases"].items():
+            phase["slow_requests"] = summarize_slow_requests(requests, phases[name])
     print(json.dumps(merged, indent=2))
     return 1 if merged["failures"] else 0
 

@@ -111,3 +111,31 @@ def test_write_log_verifies_volumes_and_snapshots_after_a_crash(fleet):
     assert "stale data" in result["failures"][0]
     result = fleet.run_bench("verify", "--size", "512KiB", expected_status=1)
     assert "is not the write log of a disk with size_bytes=524288" in result["failures"][0]
+
+
+def test_merged_report_names_the_causes_of_slow_requests(fleet: Fleet) -> None:
+    uris = run_command(*fleet.make_host_command("a", "print-uris")).split()
+    pids = [int(path.read_text()) for path in fleet.directory.glob("[bc]/node*.pid")]
+    with subprocess.Popen([BINARY, "bench", "load", "--json", "--overwrite", "--iops", "100",
+                           "--duration", "6s", "--uri", *uris],
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as load:
+        assert load.stderr is not None
+        next(line for line in load.stderr if "] load" in line)
+        for signal_number in signal.SIGSTOP, signal.SIGCONT:
+            time.sleep(1)
+            for pid in pids:
+                os.kill(pid, signal_number)
+        report_text = load.communicate()[0]
+    report_path, requests_path = fleet.directory / "report", fleet.directory / "requests"
+    report_path.write_text(report_text)
+    requests_path.write_text(run_command(*fleet.make_host_command(
+        "a", "print-slow-requests", "--log-directory", fleet.directory / "a",
+        "--min-latency-ms", "300")))
+    seconds = json.loads(report_text)["details"]["seconds"]
+
+    merged = json.loads(run_command(
+        TOOL_DIRECTORY / "merge_load_reports.py", "--slow-requests", requests_path,
+        "--phase", f"all={seconds[0]['unix_seconds']}+{len(seconds)}", report_path))
+    causes = merged["phases"]["all"]["slow_requests"]
+    assert {cause.split(".")[0] for cause in causes} == {"read", "write"}
+    assert min(int(entry["slowest"]["latency_us"]) for entry in causes.values()) >= 300_000
