@@ -1,7 +1,5 @@
 #include "access/manager_policy.h"
 
-#include "access/tenant_policy.h"
-
 namespace steadydisk {
 namespace {
 
@@ -15,7 +13,8 @@ bool is_job_request(const proto::AdminRequest& request) {
           request.create_snapshots().import_grant() != 0);
 }
 
-bool is_request_permitted(const PeerIdentity& caller, const proto::AdminRequest& request) {
+bool is_request_permitted(const PeerIdentity& caller, const proto::AdminRequest& request,
+                          const SharingQuery& is_shared) {
   const RequestDescriptor descriptor = describe_request(request);
   switch (caller.role) {
     case PeerRole::kAdmin:
@@ -25,7 +24,7 @@ bool is_request_permitted(const PeerIdentity& caller, const proto::AdminRequest&
     case PeerRole::kBackup:
       return descriptor.required_role <= RequiredRole::kBackup;
     case PeerRole::kProvisioner:
-      return is_tenant_request(caller.name, descriptor);
+      return is_tenant_request(caller.name, descriptor, is_shared);
     case PeerRole::kWorker:
       return request.has_get_catalog_clock() || is_job_request(request);
     case PeerRole::kApi:
@@ -35,7 +34,8 @@ bool is_request_permitted(const PeerIdentity& caller, const proto::AdminRequest&
   }
 }
 
-bool is_permitted(const PeerIdentity& peer, const proto::ToManager& message) {
+bool is_permitted(const PeerIdentity& peer, const proto::ToManager& message,
+                  const SharingQuery& is_shared) {
   switch (message.body_case()) {
     case proto::ToManager::kRegisterNode:
       return peer.role == PeerRole::kNode && peer.name == message.register_node().name();
@@ -53,7 +53,7 @@ bool is_permitted(const PeerIdentity& peer, const proto::ToManager& message) {
     case proto::ToManager::kWorkerHeartbeat:
       return peer.role == PeerRole::kWorker && peer.name == message.worker_heartbeat().name();
     case proto::ToManager::kAdminRequest:
-      return is_request_permitted(peer, message.admin_request());
+      return is_request_permitted(peer, message.admin_request(), is_shared);
     default:
       return false;
   }
@@ -82,14 +82,15 @@ std::string get_request_name(const proto::ToManager& message) {
                                      : get_body_name(message);
 }
 
-Result<> authorize_control_message(const PeerIdentity& peer, const proto::ToManager& message) {
-  if (is_permitted(peer, message)) {
+Result<> authorize_control_message(const PeerIdentity& peer, const proto::ToManager& message,
+                                   const SharingQuery& is_shared) {
+  if (is_permitted(peer, message, is_shared)) {
     return {};
   }
   if (const PeerIdentity caller = identify_caller(peer, message.admin_request());
       caller.role == PeerRole::kProvisioner) {
     const RequestDescriptor descriptor = describe_request(message.admin_request());
-    if (const auto name = find_foreign_subject(caller.name, descriptor);
+    if (const auto name = find_foreign_subject(caller.name, descriptor, is_shared);
         descriptor.is_open_to_tenants && name && !name->empty()) {
       return make_error(ErrorCode::kPermissionDenied,
                         "permission denied: {} may not send {} with '{:.256}', which does not "

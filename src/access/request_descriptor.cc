@@ -29,6 +29,12 @@ class DescriptorBuilder {
     descriptor_.subjects.push_back({scope, access, std::move(name), std::move(snapshot)});
     return *this;
   }
+  DescriptorBuilder& add_shareable_snapshot(Access access, const std::string& volume,
+                                            const std::string& snapshot) {
+    add_subject(Scope::kVolume, access, volume, snapshot);
+    descriptor_.subjects.back().may_be_shared = true;
+    return *this;
+  }
   DescriptorBuilder& add_optional_subject(Scope scope, Access access, const std::string& name) {
     return name.empty() ? *this : add_subject(scope, access, name);
   }
@@ -78,8 +84,17 @@ void describe_body(DescriptorBuilder builder, const proto::CreateVolumes& body) 
       .add_subjects(Scope::kVolume, Access::kCreate, body.names())
       .add_optional_subject(Scope::kConsistencyGroup, Access::kName, body.consistency_group());
   if (body.has_origin()) {
-    builder.add_subject(Scope::kVolume, Access::kUse, body.origin().volume(),
-                        body.origin().snapshot());
+    builder.add_shareable_snapshot(Access::kUse, body.origin().volume(), body.origin().snapshot());
+  }
+}
+
+void describe_body(DescriptorBuilder builder, const proto::ListSnapshots& body) {
+  // Without a page size, the reply has all snapshots of the volume.
+  if (body.volume().empty() || body.snapshot().empty() || body.page().size() == 0) {
+    builder.add_listing(body.volume(), body.page());
+  } else {
+    builder.add_listing("", body.page())
+        .add_shareable_snapshot(Access::kName, body.volume(), body.snapshot());
   }
 }
 
@@ -241,7 +256,7 @@ RequestDescriptor describe_request(const Request& request) {
       builder.add_listing(request.list_volumes().name(), request.list_volumes().page());
       break;
     case Request::kListSnapshots:
-      builder.add_listing(request.list_snapshots().volume(), request.list_snapshots().page());
+      describe_body(builder, request.list_snapshots());
       break;
     case Request::kListLateWrites:
       builder.require_role(RequiredRole::kReadOnly)
@@ -257,6 +272,19 @@ RequestDescriptor describe_request(const Request& request) {
       builder.add_listing(request.list_volume_counters().volume(),
                           request.list_volume_counters().page());
       break;
+    case Request::kLabelVolume:
+      builder.allow_tenants().add_subject(Scope::kVolume, Access::kChangeLabels,
+                                          request.label_volume().name());
+      break;
+    case Request::kShareSnapshots:
+      builder.add_exports(Access::kChangeSettings, request.share_snapshots().names());
+      break;
+    case Request::kGetCapacity:
+      builder.require_role(RequiredRole::kReadOnly)
+          .allow_tenants()
+          .add_optional_subject(Scope::kTenant, Access::kName, request.get_capacity().tenant());
+      break;
+    case Request::kListGateways:
     case Request::kListTenants:
     case Request::kGetCatalogClock:
       builder.require_role(RequiredRole::kReadOnly).allow_tenants();

@@ -31,13 +31,15 @@ struct RequestSubject {
     // Also a revert, an import or a change of the consistency group. For a gateway, its fence.
     kChangeAttachment,
     kChangeSize,
-    kChangeSettings,  // A volume's limits, a snapshot's protection or a node's mode.
+    kChangeLabels,
+    kChangeSettings,  // A volume's limits, a snapshot's protection or sharing, a node's mode.
   };
 
   Scope scope;
   Access access;
   std::string name;
   std::optional<std::string> snapshot;  // Selects this snapshot of each volume in `scope`.
+  bool may_be_shared = false;           // Any tenant may name it while that snapshot is shared.
 };
 
 // The least privileged role that may send a request.

@@ -27,17 +27,21 @@ bool may_name_subject(const std::string& tenant, const RequestSubject& subject) 
 }  // namespace
 
 std::optional<std::string> find_foreign_subject(const std::string& tenant,
-                                                const RequestDescriptor& descriptor) {
+                                                const RequestDescriptor& descriptor,
+                                                const SharingQuery& is_shared) {
   for (const RequestSubject& subject : descriptor.subjects) {
-    if (!may_name_subject(tenant, subject)) {
+    if (!may_name_subject(tenant, subject) &&
+        !(subject.may_be_shared && is_shared &&
+          is_shared(subject.name, subject.snapshot.value_or("")))) {
       return subject.name;
     }
   }
   return std::nullopt;
 }
 
-bool is_tenant_request(const std::string& tenant, const RequestDescriptor& descriptor) {
-  return descriptor.is_open_to_tenants && !find_foreign_subject(tenant, descriptor);
+bool is_tenant_request(const std::string& tenant, const RequestDescriptor& descriptor,
+                       const SharingQuery& is_shared) {
+  return descriptor.is_open_to_tenants && !find_foreign_subject(tenant, descriptor, is_shared);
 }
 
 void restrict_listing(const std::string& tenant, proto::AdminRequest& request) {
@@ -49,6 +53,8 @@ void restrict_listing(const std::string& tenant, proto::AdminRequest& request) {
     request.mutable_list_volume_counters()->mutable_page()->set_tenant(tenant);
   } else if (request.has_list_tenants()) {
     request.mutable_list_tenants()->set_name(tenant);
+  } else if (request.has_get_capacity()) {
+    request.mutable_get_capacity()->set_tenant(tenant);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <map>
 
 #include "api/backup_conversion.h"
 #include "api/steadydisk_v1.grpc.pb.h"
@@ -30,6 +31,15 @@ void convert_volume(const proto::VolumeInfo& info, v1::Volume& volume) {
   volume.set_nbd_export(info.nbd_export());
   volume.set_vhost_user_socket(info.vhost_user_socket());
   volume.set_copy_source(info.copy().snapshot());
+  for (const proto::VolumeLabel& label : info.labels()) {
+    (*volume.mutable_labels())[label.key()] = label.value();
+  }
+  volume.set_max_iops(info.limits().iops());
+  volume.set_max_bytes_per_second(info.limits().bytes_per_second());
+  volume.set_destination_gateway(info.standby_gateway());
+  volume.set_destination_nbd_export(info.standby_nbd_export());
+  volume.set_destination_vhost_user_socket(info.standby_vhost_user_socket());
+  volume.set_is_revert_aborted(info.is_revert_aborted());
 }
 
 void convert_snapshot(const proto::SnapshotInfo& info, v1::Snapshot& snapshot) {
@@ -41,6 +51,7 @@ void convert_snapshot(const proto::SnapshotInfo& info, v1::Snapshot& snapshot) {
   snapshot.set_created_unix_seconds(info.created_unix_seconds());
   snapshot.set_nbd_export(info.nbd_export());
   snapshot.set_is_protected(info.is_protected());
+  snapshot.set_is_shared(info.is_shared());
 }
 
 // For the responses that have no field.
@@ -57,7 +68,36 @@ void fill_response(const proto::AdminReply& reply, v1::AttachVolumeResponse& res
     response.set_nbd_export(info.nbd_export());
     response.set_vhost_user_socket(info.vhost_user_socket());
     response.set_is_plain_name_refused(info.is_plain_name_refused());
+    response.set_nbd_socket(info.nbd_socket());
   }
+}
+
+void fill_response(const proto::AdminReply& reply, v1::MigrationResponse& response) {
+  for (const proto::VolumeInfo& info : reply.volumes()) {
+    convert_volume(info, *response.add_volumes());
+  }
+  for (const proto::ExportInfo& info : reply.exports()) {
+    response.set_nbd_socket(info.nbd_socket());
+  }
+}
+
+void fill_response(const proto::AdminReply& reply, v1::GroupSnapshot& response) {
+  for (const proto::SnapshotInfo& info : reply.snapshots()) {
+    convert_snapshot(info, *response.add_snapshots());
+  }
+}
+
+void fill_response(const proto::AdminReply& reply, v1::ListGatewaysResponse& response) {
+  for (const proto::GatewayInfo& info : reply.gateways()) {
+    v1::Gateway& gateway = *response.add_gateways();
+    gateway.set_name(info.name());
+    gateway.set_is_up(info.state() == "up");
+  }
+}
+
+void fill_response(const proto::AdminReply& reply, v1::Capacity& response) {
+  response.set_available_bytes(reply.capacity().available_bytes());
+  response.set_max_volume_bytes(reply.capacity().max_volume_bytes());
 }
 
 void fill_response(const proto::AdminReply& reply, v1::Snapshot& response) {
@@ -125,6 +165,36 @@ void select_snapshot(const auto& input, proto::SnapshotSelection& selection) {
   name.set_snapshot(input.name());
 }
 
+void select_group_snapshot(const auto& input, proto::SnapshotSelection& selection) {
+  selection.set_consistency_group(input.consistency_group());
+  selection.set_snapshot(input.name());
+}
+
+void select_revert(const auto& input, proto::SnapshotSelection& selection) {
+  if (input.volume().empty()) {
+    select_group_snapshot(input, selection);
+  } else {
+    select_snapshot(input, selection);
+  }
+}
+
+// The order is fixed, so that a repeated request has the same bytes.
+void convert_labels(const auto& input, auto& body) {
+  for (const auto& [key, value] :
+       std::map<std::string, std::string>(input.labels().begin(), input.labels().end())) {
+    proto::VolumeLabel& label = *body.add_labels();
+    label.set_key(key);
+    label.set_value(value);
+  }
+}
+
+proto::AdminRequest make_migration(const std::string& name, proto::MigrateVolumes::Action action) {
+  proto::AdminRequest request;
+  request.mutable_migrate_volumes()->add_names(name);
+  request.mutable_migrate_volumes()->set_action(action);
+  return request;
+}
+
 proto::AdminRequest convert_request(const v1::CreateVolumeRequest& input) {
   proto::AdminRequest request;
   proto::CreateVolumes& body = *request.mutable_create_volumes();
@@ -133,6 +203,7 @@ proto::AdminRequest convert_request(const v1::CreateVolumeRequest& input) {
   body.set_stripe_size_bytes(input.stripe_size_bytes());
   body.set_consistency_group(input.consistency_group());
   body.set_if_not_exists(input.if_not_exists());
+  convert_labels(input, body);
   if (!input.source_volume().empty() || !input.source_snapshot().empty()) {
     body.mutable_origin()->set_volume(input.source_volume());
     body.mutable_origin()->set_snapshot(input.source_snapshot());
@@ -180,6 +251,87 @@ proto::AdminRequest convert_request(const v1::DeleteSnapshotRequest& input) {
   proto::AdminRequest request;
   select_snapshot(input, *request.mutable_delete_snapshots());
   request.mutable_delete_snapshots()->set_if_exists(input.if_exists());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::LabelVolumeRequest& input) {
+  proto::AdminRequest request;
+  request.mutable_label_volume()->set_name(input.name());
+  convert_labels(input, *request.mutable_label_volume());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::LimitVolumeRequest& input) {
+  proto::AdminRequest request;
+  proto::LimitVolumes& body = *request.mutable_limit_volumes();
+  body.add_names(input.name());
+  body.set_iops(input.max_iops());
+  body.set_bytes_per_second(input.max_bytes_per_second());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::SetConsistencyGroupRequest& input) {
+  proto::AdminRequest request;
+  request.mutable_set_consistency_group()->add_names(input.name());
+  request.mutable_set_consistency_group()->set_consistency_group(input.consistency_group());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::StartMigrationRequest& input) {
+  proto::AdminRequest request = make_migration(input.name(), proto::MigrateVolumes::START);
+  request.mutable_migrate_volumes()->set_gateway(input.gateway());
+  request.mutable_migrate_volumes()->set_forget_clients(input.forget_clients());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::FinishMigrationRequest& input) {
+  return make_migration(input.name(), proto::MigrateVolumes::FINISH);
+}
+
+proto::AdminRequest convert_request(const v1::AbortMigrationRequest& input) {
+  proto::AdminRequest request = make_migration(input.name(), proto::MigrateVolumes::ABORT);
+  request.mutable_migrate_volumes()->set_force(input.force());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::ShareSnapshotRequest& input) {
+  proto::AdminRequest request;
+  request.mutable_share_snapshots()->add_names(input.volume() + "@" + input.name());
+  request.mutable_share_snapshots()->set_is_shared(input.is_shared());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::CreateGroupSnapshotRequest& input) {
+  proto::AdminRequest request;
+  select_group_snapshot(input, *request.mutable_create_snapshots());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::DeleteGroupSnapshotRequest& input) {
+  proto::AdminRequest request;
+  select_group_snapshot(input, *request.mutable_delete_snapshots());
+  request.mutable_delete_snapshots()->set_if_exists(input.if_exists());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::RevertSnapshotRequest& input) {
+  proto::AdminRequest request;
+  select_revert(input, *request.mutable_revert_volumes());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::AbortRevertRequest& input) {
+  proto::AdminRequest request;
+  select_revert(input, *request.mutable_abort_reverts());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::FenceGatewayRequest& input) {
+  proto::AdminRequest request;
+  proto::FenceGateway& body = *request.mutable_fence_gateway();
+  body.set_name(input.name());
+  body.set_remove(input.remove());
+  body.set_force(input.force());
   return request;
 }
 
@@ -261,6 +413,100 @@ class ProvisioningService final : public v1::Provisioning::Service {
     return run_change(*context, *input, *response);
   }
 
+  Status LabelVolume(ServerContext* context, const v1::LabelVolumeRequest* input,
+                     v1::Volume* response) override {
+    return run_change(*context, *input, *response);
+  }
+
+  Status LimitVolume(ServerContext* context, const v1::LimitVolumeRequest* input,
+                     v1::ChangeResponse* response) override {
+    return run_change(*context, *input, *response);
+  }
+
+  Status SetConsistencyGroup(ServerContext* context, const v1::SetConsistencyGroupRequest* input,
+                             v1::ChangeResponse* response) override {
+    return run_change(*context, *input, *response);
+  }
+
+  Status StartMigration(ServerContext* context, const v1::StartMigrationRequest* input,
+                        v1::MigrationResponse* response) override {
+    return run_change(*context, *input, *response);
+  }
+
+  Status FinishMigration(ServerContext* context, const v1::FinishMigrationRequest* input,
+                         v1::MigrationResponse* response) override {
+    return run_change(*context, *input, *response);
+  }
+
+  Status AbortMigration(ServerContext* context, const v1::AbortMigrationRequest* input,
+                        v1::MigrationResponse* response) override {
+    return run_change(*context, *input, *response);
+  }
+
+  Status ShareSnapshot(ServerContext* context, const v1::ShareSnapshotRequest* input,
+                       v1::ChangeResponse* response) override {
+    return run_change(*context, *input, *response);
+  }
+
+  Status CreateGroupSnapshot(ServerContext* context, const v1::CreateGroupSnapshotRequest* input,
+                             v1::GroupSnapshot* response) override {
+    return change_group_snapshot(*context, *input, *response);
+  }
+
+  Status DeleteGroupSnapshot(ServerContext* context, const v1::DeleteGroupSnapshotRequest* input,
+                             v1::DeleteSnapshotResponse* response) override {
+    return change_group_snapshot(*context, *input, *response);
+  }
+
+  Status RevertSnapshot(ServerContext* context, const v1::RevertSnapshotRequest* input,
+                        v1::ChangeResponse* response) override {
+    return change_revert(*context, *input, *response);
+  }
+
+  Status AbortRevert(ServerContext* context, const v1::AbortRevertRequest* input,
+                     v1::ChangeResponse* response) override {
+    return change_revert(*context, *input, *response);
+  }
+
+  Status FenceGateway(ServerContext* context, const v1::FenceGatewayRequest* input,
+                      v1::ChangeResponse* response) override {
+    return run_change(*context, *input, *response);
+  }
+
+  Status GetSnapshot(ServerContext* context, const v1::GetSnapshotRequest* input,
+                     v1::Snapshot* response) override {
+    if (input->volume().empty() || input->name().empty()) {
+      return {grpc::INVALID_ARGUMENT, "the request needs a volume and a name"};
+    }
+    proto::AdminRequest request;
+    proto::ListSnapshots& body = *request.mutable_list_snapshots();
+    body.set_volume(input->volume());
+    body.set_snapshot(input->name());
+    // A manager of release 0.2.1 ignores `snapshot`, and begins at the token.
+    body.mutable_page()->set_token(input->volume() + "@" + input->name());
+    body.mutable_page()->set_size(1);
+    Status status = run_request(*context, std::move(request), *response);
+    if (status.ok() && response->name() != input->name()) {
+      return {grpc::NOT_FOUND,
+              fmt::format("snapshot '{}@{}' does not exist", input->volume(), input->name())};
+    }
+    return status;
+  }
+
+  Status ListGateways(ServerContext* context, const v1::ListGatewaysRequest* /*input*/,
+                      v1::ListGatewaysResponse* response) override {
+    proto::AdminRequest request;
+    request.mutable_list_gateways();
+    return run_request(*context, std::move(request), *response);
+  }
+
+  Status GetCapacity(ServerContext* context, const v1::GetCapacityRequest* input,
+                     v1::Capacity* response) override {
+    proto::AdminRequest request;
+    request.mutable_get_capacity()->set_tenant(input->tenant());
+    return run_request(*context, std::move(request), *response);
+  }
+
   Status ListTenants(ServerContext* context, const v1::ListTenantsRequest* /*input*/,
                      v1::ListTenantsResponse* response) override {
     proto::AdminRequest request;
@@ -323,6 +569,21 @@ class ProvisioningService final : public v1::Provisioning::Service {
   }
 
  private:
+  // A selection without a consistency group would cover every volume.
+  Status change_group_snapshot(const ServerContext& context, const auto& input, auto& response) {
+    if (input.consistency_group().empty()) {
+      return {grpc::INVALID_ARGUMENT, "the request has no consistency_group"};
+    }
+    return run_change(context, input, response);
+  }
+
+  Status change_revert(const ServerContext& context, const auto& input, auto& response) {
+    if (input.volume().empty() == input.consistency_group().empty()) {
+      return {grpc::INVALID_ARGUMENT, "the request needs either a volume or a consistency_group"};
+    }
+    return run_change(context, input, response);
+  }
+
   Status start_jobs(const ServerContext& context, const auto& input, v1::Batch& response) {
     // An empty name would select every volume.
     if constexpr (requires { input.volumes(); }) {

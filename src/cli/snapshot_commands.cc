@@ -125,6 +125,20 @@ Result<> run_protect(const CommandContext& context, const SnapshotArguments& arg
       });
 }
 
+template <bool kIsShared>
+Result<> run_share(const CommandContext& context, const SnapshotArguments& arguments) {
+  proto::AdminRequest request;
+  proto::ShareSnapshots& body = *request.mutable_share_snapshots();
+  body.mutable_names()->Assign(arguments.names.begin(), arguments.names.end());
+  body.set_is_shared(kIsShared);
+  return parse_selection(arguments)
+      .and_then([&](const auto&) { return context.send_request(std::move(request)); })
+      .map([&](const proto::AdminReply&) {
+        print_changed_names(context.is_json, kIsShared ? "shared" : "unshared", arguments.names,
+                            "snapshot");
+      });
+}
+
 Result<> run_revert(const CommandContext& context, const SnapshotArguments& arguments) {
   std::vector<std::string> names;
   return parse_selection(arguments)
@@ -159,7 +173,8 @@ Result<> run_list(const CommandContext& context, const SnapshotArguments& argume
     std::vector<TableRow> rows = {{"NAME", "SIZE", "STATE", "CREATED (UTC)"}};
     for (const proto::SnapshotInfo& snapshot : reply.snapshots()) {
       rows.push_back({snapshot.volume() + "@" + snapshot.name(), format_size(snapshot.size_bytes()),
-                      snapshot.is_protected() ? "protected" : snapshot.state(),
+                      (snapshot.is_protected() ? "protected" : snapshot.state()) +
+                          (snapshot.is_shared() ? ",shared" : ""),
                       format_unix_time(snapshot.created_unix_seconds())});
     }
     print_table(rows);
@@ -212,7 +227,9 @@ void add_snapshot_commands(CLI::App& app, CommandContext& context) {
                                            "Even while it is being read; the reader then fails");
   for (CLI::App* command :
        {&add_command("protect", "Refuse the deletion of snapshots", run_protect<true>),
-        &add_command("unprotect", "Allow their deletion again", run_protect<false>)}) {
+        &add_command("unprotect", "Allow their deletion again", run_protect<false>),
+        &add_command("share", "Let every tenant clone snapshots", run_share<true>),
+        &add_command("unshare", "Refuse further clones by other tenants", run_share<false>)}) {
     command->add_option("NAME", arguments->names, "VOLUME@SNAPSHOT")
         ->required()
         ->check(name_validator);

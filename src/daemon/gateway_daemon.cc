@@ -36,11 +36,11 @@ std::string get_nbd_socket_address(const std::filesystem::path& path) {
   return is_socket_inherited() ? "descriptor:3" : "unix:" + path.string();
 }
 
-std::filesystem::path find_bound_path(const std::filesystem::path& nbd_socket) {
+// `listener` is negative unless the process has inherited one.
+std::filesystem::path find_bound_path(int listener, const std::filesystem::path& nbd_socket) {
   SocketAddress address;
   const bool is_inherited =
-      is_socket_inherited() &&
-      getsockname(3, reinterpret_cast<sockaddr*>(&address.storage), &address.size) == 0 &&
+      getsockname(listener, reinterpret_cast<sockaddr*>(&address.storage), &address.size) == 0 &&
       address.is_unix();
   return is_inherited ? std::filesystem::path(address.get_unix_path()) : nbd_socket;
 }
@@ -276,9 +276,13 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
   gateway.audit_log = audit_log->get();
   LockedKeyCache key_cache(data_directory);
   gateway.key_cache = &key_cache;
+  const int inherited_listener = is_socket_inherited() ? 3 : -1;
+  const std::filesystem::path bound_path =
+      find_bound_path(successor ? resources->nbd_listener.get() : inherited_listener, nbd_socket);
+  gateway.nbd_socket = std::filesystem::absolute(bound_path);
   VhostUserService vhost_user;
   if (!successor) {
-    vhost_user.acquire_directory(vhost_user_directory, find_bound_path(nbd_socket));
+    vhost_user.acquire_directory(vhost_user_directory, bound_path);
   } else if (Result<> inherited =
                  vhost_user.inherit_directory(vhost_user_directory, successor->get_offer(),
                                               successor->get_offered_descriptors());

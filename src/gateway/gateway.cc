@@ -79,6 +79,7 @@ class ManagedGateway final : public Gateway {
     identity.set_location(options_.location);
     identity.set_boot_id(options_.boot_id);
     identity.set_socket_path(options_.socket_path);
+    identity.set_nbd_socket(options_.nbd_socket);
     identity.set_vhost_user_directory(options_.vhost_user_directory);
     GatewayManagerSession::Handlers handlers;
     handlers.fill_registration = [this](proto::RegisterGateway& registration) {

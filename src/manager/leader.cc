@@ -8,6 +8,7 @@
 #include "manager/registry/cluster_version.h"
 #include "manager/state/export_names.h"
 #include "manager/state/rollback_evidence.h"
+#include "manager/tasks/listing.h"
 
 namespace steadydisk {
 namespace {
@@ -180,6 +181,11 @@ void Leader::start_restore(const std::string& evidence) {
   context_.server.set_observer(nullptr);
   state_.request_restore();
   state_.get_writer().run_when_durable(std::move(on_rollback_));
+}
+
+bool Leader::is_snapshot_shared(const std::string& volume, const std::string& snapshot) {
+  const auto record = find_ready_snapshot(state_, volume, snapshot);
+  return record && (*record)->is_shared();
 }
 
 void Leader::handle_close(ConnectionId id) {

@@ -33,6 +33,7 @@ class Leader final : public ControlServer::Observer {
 
   void handle_message(ConnectionId id, const proto::ToManager& message) override;
   void handle_close(ConnectionId id) override;
+  bool is_snapshot_shared(const std::string& volume, const std::string& snapshot) override;
 
  private:
   struct Registration {

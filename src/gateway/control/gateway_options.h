@@ -18,6 +18,7 @@ struct GatewayOptions {
   // These two identify a renamed or paused gateway on the same machine.
   std::string boot_id;
   std::string socket_path;
+  std::string nbd_socket;            // Where it listens. Under systemd, that is not `socket_path`.
   std::string vhost_user_directory;  // For `volume show`. Empty if there are no such sockets.
   ClientTracker* client_tracker = nullptr;  // Optional. It must outlive the gateway.
   AuditLog* audit_log = nullptr;            // Optional. It must outlive the gateway.

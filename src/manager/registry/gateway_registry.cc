@@ -119,6 +119,8 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
   gateway.presence = {id, request.session_id(), context_.get_time()};
   gateway.is_down = false;
   gateway.vhost_user_directory = request.vhost_user_directory();
+  const bool is_text = google::protobuf::internal::IsStructurallyValidUTF8(request.nbd_socket());
+  gateway.nbd_socket = is_text ? request.nbd_socket() : "";
   gateway.heartbeat.Clear();
   gateway.heartbeat.set_is_starting(request.is_starting());
 

@@ -144,8 +144,12 @@ void ControlServer::handle_message(ConnectionId id, const Message& message) {
   const PeerIdentity caller = peer.identity != nullptr
                                   ? identify_caller(*peer.identity, request->admin_request())
                                   : PeerIdentity();
-  const Result<> permission =
-      peer.identity != nullptr ? authorize_control_message(caller, *request) : Result<>();
+  const auto is_shared = [this](const std::string& volume, const std::string& snapshot) {
+    return observer_->is_snapshot_shared(volume, snapshot);
+  };
+  const Result<> permission = peer.identity != nullptr
+                                  ? authorize_control_message(caller, *request, is_shared)
+                                  : Result<>();
   if (!permission) {
     count_rare_path<"manager.permission_denied">();
     auditor_.record_denial(caller, *request, permission.error());

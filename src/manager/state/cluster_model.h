@@ -184,6 +184,7 @@ struct GatewayState {
   uint64_t order_epoch = 0;            // Likewise.
   uint64_t fence_id = 0;               // Likewise.
   std::string vhost_user_directory;
+  std::string nbd_socket;
   proto::ExportMarks export_marks;
   bool are_export_marks_dirty = false;  // No revision has their last change.
 

@@ -89,6 +89,7 @@ proto::ExportInfo make_export_info(const ClusterState& state, const GatewayState
   proto::ExportInfo info;
   info.set_name(target.name);
   info.set_nbd_export(format_nbd_export(state, target));
+  info.set_nbd_socket(gateway.nbd_socket);
   info.set_is_plain_name_refused(!is_plain_name_allowed(gateway.export_marks, target));
   if (!split_export_name(target.name).snapshot) {
     info.set_vhost_user_socket(

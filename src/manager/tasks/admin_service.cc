@@ -19,6 +19,7 @@
 #include "manager/tasks/listing.h"
 #include "manager/tasks/migration_tasks.h"
 #include "manager/tasks/node_tasks.h"
+#include "manager/tasks/orchestrator_requests.h"
 #include "manager/tasks/request_order.h"
 #include "manager/tasks/resize_task.h"
 #include "manager/tasks/retention_tasks.h"
@@ -314,6 +315,15 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kGetKeyStatus:
       *reply.mutable_key_status() = get_key_status(context_);
       return AdminTasks{};
+    case proto::AdminRequest::kLabelVolume:
+      return label_volume(context_, request.label_volume(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kShareSnapshots:
+      return share_snapshots(context_, request.share_snapshots()).map(make_no_tasks);
+    case proto::AdminRequest::kListGateways:
+      list_gateways(context_.state, reply);
+      return AdminTasks{};
+    case proto::AdminRequest::kGetCapacity:
+      return get_capacity(context_.state, request.get_capacity(), reply).map(make_no_tasks);
     case proto::AdminRequest::kGetStatus:
     case proto::AdminRequest::BODY_NOT_SET:
       break;

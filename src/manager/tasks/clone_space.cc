@@ -76,7 +76,40 @@ std::vector<uint64_t> list_host_capacities(const ClusterState& state) {
   return {capacities.begin(), capacities.end()};
 }
 
+// The hosts that must hold all copies, and how much more of their capacity may be used.
+struct FreeSpace {
+  std::vector<uint64_t> host_capacities;  // Empty with fewer than kReplicaCount hosts.
+  bool reserves_rebuild = false;
+  double fraction = 0;
+};
+
+FreeSpace find_free_space(const ClusterState& state) {
+  std::vector<uint64_t> capacities = list_host_capacities(state);
+  if (capacities.size() < kReplicaCount) {
+    return {};
+  }
+  // With three hosts, a failure starts no rebuild. While a node is out, the reserve is in use.
+  const bool reserves_rebuild = capacities.size() > kReplicaCount &&
+                                std::ranges::none_of(state.get_nodes(), [](const NodeState& node) {
+                                  return node.is_out_of_service() && !node.record.is_replaced();
+                                });
+  if (reserves_rebuild) {
+    capacities.erase(std::ranges::max_element(capacities));
+  }
+  const double used_fraction = compute_highest_fraction(count_committed_bytes(state), capacities);
+  return {capacities, reserves_rebuild, std::max(0.0, kMaxUsedFractionForCopy - used_fraction)};
+}
+
 }  // namespace
+
+uint64_t estimate_available_bytes(const ClusterState& state) {
+  const FreeSpace space = find_free_space(state);
+  if (space.host_capacities.empty()) {
+    return 0;
+  }
+  return static_cast<uint64_t>(space.fraction /
+                               compute_highest_fraction(kReplicaCount, space.host_capacities));
+}
 
 Result<> check_clone_space(const ClusterState& state, const proto::SnapshotReference& origin,
                            size_t clone_count) {
@@ -87,22 +120,12 @@ Result<> check_clone_space(const ClusterState& state, const proto::SnapshotRefer
        ++index) {
     clone_bytes += kReplicaCount * estimate_snapshot_bytes(state, snapshot, index);
   }
-  std::vector<uint64_t> capacities = list_host_capacities(state);
-  if (clone_bytes == 0 || capacities.size() < kReplicaCount) {
+  const FreeSpace space = find_free_space(state);
+  if (clone_bytes == 0 || space.host_capacities.empty()) {
     return {};  // Placement::check_capacity() names a lack of hosts.
   }
-  // With three hosts, a failure starts no rebuild. While a node is out, the reserve is in use.
-  const bool reserves_rebuild = capacities.size() > kReplicaCount &&
-                                std::ranges::none_of(state.get_nodes(), [](const NodeState& node) {
-                                  return node.is_out_of_service() && !node.record.is_replaced();
-                                });
-  if (reserves_rebuild) {
-    capacities.erase(std::ranges::max_element(capacities));
-  }
-  const uint64_t committed_bytes = count_committed_bytes(state);
-  const double free_fraction = std::max(
-      0.0, kMaxUsedFractionForCopy - compute_highest_fraction(committed_bytes, capacities));
-  const double max_count = free_fraction / compute_highest_fraction(clone_bytes, capacities);
+  const double max_count =
+      space.fraction / compute_highest_fraction(clone_bytes, space.host_capacities);
   if (static_cast<double>(clone_count) <= max_count) {
     return {};
   }
@@ -113,7 +136,7 @@ Result<> check_clone_space(const ClusterState& state, const proto::SnapshotRefer
       clone_count, state.get_volume(origin.volume_id()).record.name(), origin.name(),
       clone_count * clone_bytes,
       static_cast<uint64_t>(max_count * static_cast<double>(clone_bytes)),
-      100 * kMaxUsedFractionForCopy, reserves_rebuild ? " after the rebuild of one host" : "",
+      100 * kMaxUsedFractionForCopy, space.reserves_rebuild ? " after the rebuild of one host" : "",
       static_cast<uint64_t>(max_count));
 }
 

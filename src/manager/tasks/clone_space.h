@@ -9,4 +9,7 @@ namespace steadydisk {
 Result<> check_clone_space(const ClusterState& state, const proto::SnapshotReference& origin,
                            size_t clone_count);
 
+// The volume data, counted once, that still fits under the rule of check_clone_space().
+uint64_t estimate_available_bytes(const ClusterState& state);
+
 }  // namespace steadydisk

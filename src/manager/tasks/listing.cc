@@ -44,13 +44,17 @@ Result<std::vector<const VolumeState*>> select_volumes(ClusterState& state, cons
 }
 
 void fill_snapshot_page(const ClusterState& state, const std::vector<const VolumeState*>& volumes,
-                        const proto::ListPage& page, proto::AdminReply& reply) {
+                        const proto::ListSnapshots& request, proto::AdminReply& reply) {
+  const proto::ListPage& page = request.page();
   const ExportName first = split_export_name(page.token());
   for (const VolumeState* volume : volumes) {
     const std::string& name = volume->record.name();
-    for (auto next =
-             volume->snapshots.lower_bound(name == first.volume ? first.snapshot.value_or("") : "");
-         next != volume->snapshots.end(); ++next) {
+    const std::string first_name =
+        std::max(request.snapshot(), name == first.volume ? first.snapshot.value_or("") : "");
+    for (auto next = volume->snapshots.lower_bound(first_name);
+         next != volume->snapshots.end() &&
+         (request.snapshot().empty() || next->first == request.snapshot());
+         ++next) {
       if (std::cmp_equal(reply.snapshots_size(), page.size())) {
         reply.set_next_page_token(name + "@" + next->first);
         return;
@@ -213,6 +217,8 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   info.set_gateway(volume.record.gateway());
   info.set_consistency_group(volume.record.consistency_group());
   *info.mutable_limits() = volume.record.limits();
+  *info.mutable_labels() = volume.record.labels();
+  info.set_has_pending_fence(has_pending_fence(volume.record));
   info.set_snapshot_count(volume.snapshots.size());
   info.set_is_revert_aborted(is_revert_aborted(volume.record));
   if (const proto::LatestRevert& revert = get_latest_revert(volume.record);
@@ -275,6 +281,7 @@ proto::SnapshotInfo make_snapshot_info(const ClusterState& state, const VolumeSt
   info.set_cut_identity(get_cut_identity(snapshot));
   info.set_schedule(snapshot.schedule());
   info.set_is_protected(snapshot.is_protected());
+  info.set_is_shared(snapshot.is_shared());
   return info;
 }
 
@@ -350,7 +357,7 @@ Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request
     return tl::unexpected(volumes.error());
   }
   if (request.page().size() != 0) {
-    fill_snapshot_page(state, *volumes, request.page(), reply);
+    fill_snapshot_page(state, *volumes, request, reply);
     return {};
   }
   size_t count = 0;

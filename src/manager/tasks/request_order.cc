@@ -154,6 +154,9 @@ class SubjectResolver {
     if (access == Access::kChangeSettings || is_deletion) {
       add_stamp(record.mutable_limit_stamp());
     }
+    if (access == Access::kChangeLabels || is_deletion) {
+      add_stamp(record.mutable_label_stamp());
+    }
   }
 
   // A deletion needs no stamp, because it is refused while the snapshot is attached or protected.

@@ -7,6 +7,7 @@
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/key_tasks.h"
 #include "manager/tasks/listing.h"
+#include "manager/tasks/orchestrator_requests.h"
 #include "manager/tasks/request_ledger.h"
 #include "manager/tasks/size_query.h"
 
@@ -383,6 +384,9 @@ Result<AdminTasks> plan_volume_creation(const AdminContext& context,
               existing != nullptr ? existing->record : make_volume_record(context.state, request);
           if (!record) {
             return tl::unexpected(record.error());
+          }
+          if (Result<> labeled = apply_labels(context, request.labels(), *record); !labeled) {
+            return tl::unexpected(labeled.error());
           }
           record->set_name(name);
           record->set_create_request_id(request_id);
