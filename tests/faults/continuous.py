@@ -4,6 +4,7 @@ Usage: python3 -m faults.continuous DIRECTORY --duration SECONDS --seed SEED
 """
 
 import argparse
+import contextlib
 import sys
 from pathlib import Path
 from typing import Collection
@@ -14,6 +15,7 @@ from faults.overlaps import OverlapInjector
 from faults.recorder import Recorder
 from faults.workload import WORKLOADS
 from support.cluster import BINARY, Cluster
+from support.fault_device_cluster import FaultDeviceCluster
 
 KINDS = ("faults", "operations", "overlaps")
 
@@ -29,8 +31,11 @@ def make_recorder(cluster: Cluster, history_path: Path, seed: int = 0,
 def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int,
                           kinds: Collection[str], profile: str = "none", tls: bool = False,
                           workload: str = "mixed", uses_vhost_user: bool = False,
-                          is_encrypted: bool = False) -> bool:
-    """`kinds` is a subset of KINDS. A device can hang only with a `profile` other than "none"."""
+                          is_encrypted: bool = False, power_loss_count: int = 0) -> bool:
+    """`kinds` is a subset of KINDS. A device can hang only with a `profile` other than "none".
+
+    Each round has `power_loss_count` power losses, which need a FaultDeviceCluster.
+    """
     cluster.start_cluster(nodes=5, gateways=2, managers=2, capacity="384MiB", profile=profile,
                           tls=tls, is_encrypted=is_encrypted)
     history_path = cluster.directory / "history.jsonl"
@@ -48,6 +53,7 @@ def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int,
         faults += injector.list_overlaps()
     if profile != "none":
         faults.append(injector.hang_device)
+    faults += [injector.lose_site_power] * power_loss_count
     with recorder.record_load():
         injector.inject_faults(faults, duration_seconds)
     if uses_vhost_user:
@@ -56,8 +62,11 @@ def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int,
             and event.outcome == OK for event in load_history(history_path))
         print(f"{vhost_user_reply_count=}")
         assert vhost_user_reply_count > 0
+    if power_loss_count > 0:
+        print(f"{injector.power_loss_count=} {injector.unflushed_block_count=}")
+        assert injector.unflushed_block_count > 0
     if is_encrypted:
-        for pattern in ("node-*/store.data", "repository/**/*.pack"):
+        for pattern in ("**/node-*/store.data", "repository/**/*.pack"):
             for path in cluster.directory.glob(pattern):
                 assert BLOCK_MAGIC not in path.read_bytes(), f"{path} has plaintext"
     return report_violations(history_path)
@@ -74,18 +83,22 @@ def main() -> int:
     parser.add_argument("--encrypt", action="store_true")
     parser.add_argument("--workload", choices=WORKLOADS, default="mixed")
     parser.add_argument("--vhost-user", action="store_true", help="for half of the clients")
+    parser.add_argument("--power-losses", type=int, default=0, metavar="COUNT",
+                        help="of the whole site in each round; others strike during operations")
     options = parser.parse_args()
-    cluster = Cluster(options.directory)
-    try:
-        return 0 if run_continuous_faults(cluster, options.duration, options.seed, options.kinds,
-                                          options.device_profile, options.tls,
-                                          options.workload, options.vhost_user,
-                                          options.encrypt) else 1
-    except Exception:
-        print(cluster.run_command("status", "--json", check=False).stdout)
-        raise
-    finally:
-        cluster.stop_cluster()
+    with contextlib.ExitStack() as stack:
+        device_stack = stack.enter_context(contextlib.ExitStack())
+        cluster = (FaultDeviceCluster(options.directory, device_stack) if options.power_losses
+                   else Cluster(options.directory))
+        stack.callback(cluster.stop_cluster)
+        try:
+            return 0 if run_continuous_faults(
+                cluster, options.duration, options.seed, options.kinds, options.device_profile,
+                options.tls, options.workload, options.vhost_user, options.encrypt,
+                options.power_losses) else 1
+        except Exception:
+            print(cluster.run_command("status", "--json", check=False).stdout)
+            raise
 
 
 if __name__ == "__main__":

@@ -9,9 +9,11 @@ import time
 from pathlib import Path
 from typing import Callable, Iterator
 
-from faults.history import BLOCK_MAGIC, BLOCK_SIZE
+from faults.history import BLOCK_MAGIC, BLOCK_SIZE, QuorumLoss
+from faults.power import HOST_FATES, cut_power
 from faults.recorder import Recorder
-from support.cluster import Cluster
+from support.cluster import Cluster, wait_until
+from support.fault_device_cluster import FaultDeviceCluster
 
 Fault = Callable[[], None]
 
@@ -25,6 +27,11 @@ def pause_processes(cluster: Cluster, *names: str) -> Iterator[None]:
     finally:
         for name in names:
             cluster.signal_process(name, signal.SIGCONT)
+
+
+def is_stopped(pid: int) -> bool:
+    return all(path.read_text().rpartition(")")[2].split()[0] == "T"
+               for path in Path(f"/proc/{pid}/task").glob("*/stat"))
 
 
 def is_data_block(block: bytes, is_encrypted: bool) -> bool:
@@ -53,6 +60,8 @@ class FaultInjector:
         self.recorder = recorder
         self.random = random.Random(seed)
         self.is_encrypted = False
+        self.power_loss_count = 0
+        self.unflushed_block_count = 0
         self.names = [name for name in cluster.get_processes() if not name.startswith("worker")]
         self.nodes = [name for name in self.names if name.startswith("node")]
 
@@ -97,6 +106,46 @@ class FaultInjector:
         self.cluster.kill_processes(*self.names)
         self.cluster.resume_cluster()
 
+    def lose_quorum(self) -> None:
+        """Pauses all nodes but one, so that no write may be acknowledged."""
+        paused = self.random.sample(self.nodes, len(self.nodes) - 1)
+        pids = self.cluster.get_pids()
+        with pause_processes(self.cluster, *paused):
+            wait_until(lambda: all(is_stopped(pids[name]) for name in paused), "the nodes stop")
+            start = time.monotonic_ns()
+            self.recorder.start_probe_writes()
+            time.sleep(2)
+            self.recorder.history.append_event(QuorumLoss(start, time.monotonic_ns()))
+
+    def run_outage(self, names: list[str], host_fate: str) -> None:
+        """Cuts the power of `names`. Writes must resume while one random host is missing."""
+        assert isinstance(self.cluster, FaultDeviceCluster)
+        missing_node = None if host_fate == "present" else self.random.choice(self.nodes)
+        self.recorder.record_note(f"power loss: {host_fate=} {missing_node=} {names=}")
+        self.unflushed_block_count += cut_power(self.cluster, names, self.random)
+        for name in sorted(self.random.sample(names, len(names)), key=lambda n: n != "etcd-0"):
+            if name != missing_node:
+                self.cluster.start_process(name)
+        self.recorder.wait_for_writes()
+        if missing_node:
+            self.sleep_randomly()
+            if host_fate == "destroyed":
+                self.cluster.erase_disk(missing_node)
+            self.cluster.start_process(missing_node)
+
+    def lose_site_power(self) -> None:
+        host_fate = HOST_FATES[self.power_loss_count % len(HOST_FATES)]
+        self.power_loss_count += 1
+        if host_fate == "destroyed":
+            self.recorder.wait_until_healthy()
+        self.run_outage(list(self.cluster.get_processes()), host_fate)
+        if host_fate == "destroyed":
+            self.wait_for_repair()
+
+    def lose_power_with_late_host(self) -> None:
+        """Spares the processes that a concurrent operation restarts itself."""
+        self.run_outage(self.names, "late")
+
     def fence_gateway(self) -> None:
         previous = self.recorder.gateway
         paused = self.random.choice(([], [previous]))
@@ -105,41 +154,42 @@ class FaultInjector:
                 next(name for name in self.recorder.sockets if name != previous))
             self.recorder.wait_for_writes()
 
-    @contextlib.contextmanager
-    def damage_node(self) -> Iterator[tuple[str, Path]]:
-        """Yields a node and its store. Afterwards, interrupts the repair and waits for its end."""
-        self.recorder.wait_until_healthy()
-        node = self.choose_node_with_data()
-        self.recorder.record_note(f"target={node}")
-        yield node, Path(self.cluster.get_processes()[node]["data_directory"]) / "store.data"
-        self.cluster.start_process(node)
-        if self.random.random() < 0.5:
-            self.kill_some_processes()
+    def wait_for_repair(self) -> None:
         time.sleep(2)  # The status lags behind the nodes' reports.
         self.recorder.wait_until_healthy()
 
+    @contextlib.contextmanager
+    def damage_node(self) -> Iterator[str]:
+        """Yields a stopped node. Afterwards, interrupts the repair and waits for its end."""
+        self.recorder.wait_until_healthy()
+        node = self.choose_node_with_data()
+        self.recorder.record_note(f"target={node}")
+        self.cluster.kill_processes(node)
+        yield node
+        self.cluster.start_process(node)
+        if self.random.random() < 0.5:
+            self.kill_some_processes()
+        self.wait_for_repair()
+
     def empty_disk(self) -> None:
-        with self.damage_node() as (node, store_path):
-            self.cluster.kill_processes(node)
-            shutil.rmtree(store_path.parent)
+        with self.damage_node() as node:
+            self.cluster.erase_disk(node)
 
     def restore_old_disk(self) -> None:
-        with self.damage_node() as (node, store_path):
+        with self.damage_node() as node:
             old_path = self.cluster.directory / "old-store.data"
-            self.cluster.kill_processes(node)
-            shutil.copyfile(store_path, old_path)
+            shutil.copyfile(self.cluster.get_store_path(node), old_path)
             self.cluster.start_process(node)
-            time.sleep(2)
-            self.recorder.wait_until_healthy()
+            self.wait_for_repair()
             self.cluster.kill_processes(node)
-            shutil.copyfile(old_path, store_path)  # A rolled-back disk keeps its file identity.
+            # A rolled-back disk keeps its file identity.
+            shutil.copyfile(old_path, self.cluster.get_store_path(node))
             old_path.unlink()
 
     def corrupt_disk(self) -> None:
-        with self.damage_node() as (node, store_path):
-            self.cluster.kill_processes(node)
-            count = corrupt_data_blocks(store_path, 100, random.Random(self.random.random()),
-                                        self.is_encrypted)
+        with self.damage_node() as node:
+            count = corrupt_data_blocks(self.cluster.get_store_path(node), 100,
+                                        random.Random(self.random.random()), self.is_encrypted)
             self.recorder.record_note(f"corrupted_block_count={count}")
 
     def list_faults(self) -> list[Fault]:

@@ -16,6 +16,7 @@ from faults.history import (DISCONNECTED, EXTENT_BLOCK_COUNT, ZERO, CopyRead, Re
 from faults.injector import Fault, FaultInjector, pause_processes
 from faults.recorder import BLOCK_COUNT, VOLUME_COUNT, Recorder
 from support.cluster import TIMEOUT_SECONDS, Cluster, wait_until
+from support.fault_device_cluster import FaultDeviceCluster
 
 CLONE_WRITE_COUNT = 100
 ABORT_RACE_COUNT = 4
@@ -31,13 +32,16 @@ class OperationInjector(FaultInjector):
 
     @contextlib.contextmanager
     def inject_concurrent_fault(self, max_delay_seconds: float = 0.2) -> Iterator[None]:
-        """Kills or pauses some processes, at most `max_delay_seconds` after the body starts."""
+        """Kills, pauses or cuts power, at most `max_delay_seconds` after the body starts."""
         injector = FaultInjector(self.cluster, self.recorder, self.random.getrandbits(32))
         injector.names = self.names
+        faults = [injector.kill_some_processes, injector.pause_some_processes]
+        if isinstance(self.cluster, FaultDeviceCluster):
+            faults.append(injector.lose_power_with_late_host)
 
         def inject_fault() -> None:
             time.sleep(injector.random.uniform(0, max_delay_seconds))
-            injector.random.choice((injector.kill_some_processes, injector.pause_some_processes))()
+            injector.random.choice(faults)()
         task = self.recorder.executor.submit(inject_fault)
         try:
             yield

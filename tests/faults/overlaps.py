@@ -10,6 +10,7 @@ from typing import Iterator, Optional
 from faults.history import CopyRead
 from faults.injector import Fault
 from faults.operations import OperationInjector
+from faults.standby_site import StandbySite
 from support.cluster import run_steadydisk, wait_until
 
 REPOSITORY_OPTION = ("--repository", "recorded")
@@ -103,17 +104,45 @@ class OverlapInjector(OperationInjector):
         finally:
             task.result()
 
+    def add_repository(self) -> str:
+        """Returns its URL."""
+        directory = self.cluster.directory / "repository"
+        directory.mkdir(exist_ok=True)
+        self.recorder.retry_command("repository", "add", REPOSITORY_OPTION[1], directory.as_uri())
+        return str(directory.as_uri())
+
+    def back_up_group(self, snapshot: str) -> None:
+        with self.inject_concurrent_fault(0.4), self.restart_worker_concurrently():
+            self.recorder.retry_command("backup", "create", "--consistency-group",
+                                        self.recorder.group, snapshot, *REPOSITORY_OPTION)
+
+    def follow_and_promote_standby(self) -> None:
+        """Promotes a second site before, while or after it imports an increment."""
+        with StandbySite(self.cluster, self.recorder, self.add_repository(),
+                         self.random.getrandbits(32)) as site:
+            with self.pin_snapshot() as base:
+                self.back_up_group(base)
+                site.create_standby()
+                with self.pin_snapshot() as later:
+                    site.cluster.kill_processes("worker-0")
+                    self.back_up_group(later)
+            site.cluster.start_process("worker-0")
+            site.restart_some_processes(1)
+            expected = [later] if self.random.random() < 0.5 else [base, later]
+            if base not in expected:
+                site.wait_for_snapshot(later)
+            snapshot = site.promote_standby()
+            self.recorder.record_note(f"promoted at {snapshot=}")
+            assert snapshot in expected, f"the recovery point is {snapshot}, {expected=}"
+            site.record_and_delete_volumes(snapshot)
+
     def back_up_and_restore(self) -> None:
         """Restores the group's incremental backup while a prune removes its base."""
         recorder = self.recorder
-        directory = self.cluster.directory / "repository"
-        directory.mkdir(exist_ok=True)
-        recorder.retry_command("repository", "add", REPOSITORY_OPTION[1], directory.as_uri())
+        self.add_repository()
         with self.pin_snapshot() as base, self.pin_snapshot() as snapshot:
             for name in (base, snapshot):
-                with self.inject_concurrent_fault(0.4), self.restart_worker_concurrently():
-                    recorder.retry_command("backup", "create", "--consistency-group",
-                                           recorder.group, name, *REPOSITORY_OPTION)
+                self.back_up_group(name)
         for index, volume in enumerate(recorder.volumes):
             target = f"restored-{next(self.serial_numbers)}"
             with self.inject_concurrent_fault(0.4), self.restart_worker_concurrently():
@@ -154,7 +183,8 @@ class OverlapInjector(OperationInjector):
             self.kill_all_processes, self.fail_over_managers, self.restore_old_catalog,
             self.export_and_import_snapshots, self.add_reloads(self.back_up_and_restore),
             self.add_reloads(self.finish_migration)) if self.is_encrypted else ())
-        return [self.interrupt_reloads, self.back_up_and_restore, *rotations,
+        return [self.interrupt_reloads, self.back_up_and_restore, self.follow_and_promote_standby,
+                self.lose_quorum, *rotations,
                 *map(self.add_reloads, self.list_reloadable_operations())]
 
     def list_reloadable_operations(self) -> list[Fault]:

@@ -7,7 +7,6 @@ Usage: python3 -m faults.power_losses HISTORY_FILE --count COUNT --seed SEED
 import argparse
 import contextlib
 import random
-import signal
 import sys
 import time
 from pathlib import Path
@@ -15,17 +14,11 @@ from typing import Optional, Sequence
 
 from faults.checker import report_violations
 from faults.continuous import make_recorder
+from faults.power import HOST_FATES, cut_power, erase_cached_keys
 from faults.recorder import Recorder
 from faults.workload import WORKLOADS
-from support.cluster import BINARY, MIB, OLD_BINARY, run_program, run_steadydisk
+from support.cluster import BINARY, MIB, OLD_BINARY, run_steadydisk
 from support.process_cluster import ProcessCluster
-
-
-def erase_cached_keys(cluster: ProcessCluster) -> None:
-    """Removes the running gateway's System V segments, which a reboot would lose."""
-    for line in Path(f"/proc/{cluster.processes['gateway-0'].pid}/maps").read_text().splitlines():
-        if "/SYSV" in line:
-            run_program("ipcrm", "-m", line.split()[4])
 
 
 class PowerLossInjector:
@@ -36,26 +29,6 @@ class PowerLossInjector:
         self.random = random.Random(seed)
         self.garbles_sectors = garbles_sectors
         self.unflushed_block_count = 0
-
-    def cut_power(self) -> None:
-        """The devices hang first, in random order, so that each has commands in flight.
-
-        Half of the time one node is paused just before, so that takeovers are in progress too.
-        """
-        erase_cached_keys(self.cluster)
-        if self.random.random() < 0.5:
-            self.cluster.signal_process(self.random.choice(list(self.cluster.devices)),
-                                        signal.SIGSTOP)
-        devices = self.random.sample(list(self.cluster.devices.values()), len(self.cluster.devices))
-        for device in devices:
-            for operation in ("write", "flush"):
-                device.add_rule("hang", operation, device.all_blocks)
-            time.sleep(self.random.choice((0, 0, 0.005, 0.03)))
-        self.cluster.kill_processes(*self.cluster.processes)
-        for device in devices:
-            self.unflushed_block_count += device.tear_unflushed_writes(
-                self.random.random(), self.garbles_sectors)
-            device.clear_rules()
 
     def start_processes(self, missing_node: Optional[str]) -> None:
         for name in self.cluster.processes.keys() - {missing_node}:
@@ -70,13 +43,13 @@ class PowerLossInjector:
             self.recorder.wait_until_healthy()
         time.sleep(self.random.uniform(0, 2))
         self.recorder.record_note(f"power loss: {host_fate=} {missing_node=}")
-        self.cut_power()
+        self.unflushed_block_count += cut_power(
+            self.cluster, list(self.cluster.processes), self.random, self.garbles_sectors)
         self.start_processes(missing_node)
         if missing_node:
             time.sleep(self.random.uniform(0, 2))
             if host_fate == "destroyed":
-                run_steadydisk("format", "--erase",
-                               self.cluster.devices[missing_node].path.with_suffix(".image"))
+                self.cluster.devices[missing_node].erase_store()
             self.cluster.start_process(missing_node)
             self.cluster.wait_until_joined()
             self.recorder.wait_until_healthy()
@@ -119,10 +92,10 @@ def run_power_losses(cluster: ProcessCluster, options: argparse.Namespace) -> bo
         for index in range(options.count):
             binaries = (BINARY, OLD_BINARY) if index < mixed_count else (BINARY,)
             cluster.binaries = {name: injector.random.choice(binaries) for name in daemons}
-            injector.run_outage(("late", "present", "destroyed")[index % 3])
+            injector.run_outage(HOST_FATES[index % len(HOST_FATES)])
             if options.upgrade and index == mixed_count:
                 cluster.finalize_upgrade()
-    erase_cached_keys(cluster)
+    erase_cached_keys(cluster.get_pids()["gateway-0"])
     print(f"unflushed_block_count={injector.unflushed_block_count}")
     return report_violations(options.history) and injector.unflushed_block_count > 0
 

@@ -178,6 +178,19 @@ class Recorder:
                 time.sleep(generator.uniform(0, 2 * self.workload.mean_think_seconds))
             del connection
 
+    def start_probe_writes(self) -> None:
+        """Writes to each replica group, even while every other client waits for a reply."""
+        def write_block(volume: int, block: int, attachment: int, gateway: str) -> None:
+            with contextlib.suppress(RequestError):
+                connection = Connection(
+                    self.sockets[gateway], self.volumes[volume], lambda: self.is_aborted)
+                if attachment == self.attachment:
+                    self.run_request(connection, attachment, "write", volume, block, 1)
+        self.tasks += [
+            self.executor.submit(write_block, volume, block, self.attachment, self.gateway)
+            for volume in range(VOLUME_COUNT)
+            for block in range(0, BLOCK_COUNT, EXTENT_BLOCK_COUNT + 16)]
+
     def get_export_name(self, gateway: str, volume: str) -> str:
         """Returns the name with the token, or the plain name below cluster version 4."""
         info = self.retry_command("volume", "show", volume)

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import select
+import shutil
 import signal
 import subprocess
 import time
@@ -105,9 +106,18 @@ class Cluster:
         pidfds = [os.pidfd_open(pids[name]) for name in names]
         for pidfd in pidfds:
             signal.pidfd_send_signal(pidfd, signal.SIGKILL)
-        for pidfd in pidfds:
-            assert select.select([pidfd], [], [], TIMEOUT_SECONDS)[0]
+        for name, pidfd in zip(names, pidfds):
+            self.wait_for_exit(name, pidfd)
             os.close(pidfd)
+
+    def wait_for_exit(self, name: str, pidfd: int) -> None:
+        assert select.select([pidfd], [], [], TIMEOUT_SECONDS)[0], f"{name} has not exited"
+
+    def get_store_path(self, node: str) -> Path:
+        return self.directory / node / "store.data"
+
+    def erase_disk(self, name: str) -> None:
+        shutil.rmtree(self.directory / name)
 
     def run_command(self, *arguments, check=True):
         return run_steadydisk("--config", self.config_path, *arguments, check=check)

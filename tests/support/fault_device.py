@@ -34,7 +34,7 @@ class FaultDevice:
                                     + max(block_count // 48, min(block_count // 8, 4096)))
         self.slots = range(self.checkpoint_log.stop, block_count)
 
-        image_path = path.with_suffix(".image")
+        self.image_path = image_path = path.with_suffix(".image")
         run_steadydisk("format", image_path, "--size", size_bytes)
         with image_path.open("r+b") as file:
             self.image = stack.enter_context(mmap.mmap(file.fileno(), 0))
@@ -43,6 +43,9 @@ class FaultDevice:
             [sys.executable, Path(__file__).with_name("fault_device_server.py"), path, image_path],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
         self.get_match_count()  # The reply follows the mount.
+
+    def erase_store(self) -> None:
+        run_steadydisk("format", "--erase", self.image_path)
 
     def call_server(self, method: str, *arguments: object) -> Any:
         print(json.dumps([method, *arguments]), file=self.server.stdin, flush=True)

@@ -5,7 +5,6 @@ import glob
 import json
 import os
 import random
-import shutil
 import signal
 import subprocess
 import tempfile
@@ -166,9 +165,6 @@ class ProcessCluster(Cluster):
 
     def stop_cluster(self) -> None:
         self.kill_processes(*self.processes)
-
-    def erase_disk(self, name: str) -> None:
-        shutil.rmtree(self.directory / name)
 
     def read_log(self, name: str) -> str:
         return (self.directory / f"logs/{name}.log").read_text(errors="replace")
