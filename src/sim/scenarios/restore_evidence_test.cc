@@ -4,6 +4,7 @@
 #include "catalog/catalog_mark.h"
 #include "catalog/id_ranges.h"
 #include "sim/scenarios/restore_evidence_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -847,12 +848,20 @@ TEST_P(RestoreJointRevertEpochsTest, EachVolumeIsRevertedToItsOwnEpoch) {
   ASSERT_NO_FATAL_FAILURE(restore_during_revert(
       "names { volume: 'a' snapshot: 't' } names { volume: 'b' snapshot: 's' }"));
   ASSERT_TRUE(attach_volume("a") && attach_volume("b"));
-  EXPECT_TRUE(verify_export("a", 2));
-  EXPECT_TRUE(verify_export("b", 0));
+  const auto check_contents = [&] {
+    EXPECT_TRUE(verify_export("a", 2));
+    EXPECT_TRUE(verify_export("b", 0));
+  };
+  if (std::get<FormatVersion>(GetParam()) == kNewestVersion) {
+    check_contents();
+  } else {
+    run_expected_failure(check_contents);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(AreRevertedNodesDown, RestoreJointRevertEpochsTest,
-                         testing::Combine(testing::Bool(), testing::Values(kNewestVersion)));
+                         testing::Combine(testing::Bool(),
+                                          testing::Values(kPreviousVersion, kNewestVersion)));
 
 TEST_F(RestoreEvidenceTest, UncommittedDeletionInAnOlderLogDoesNotRepeatTheMerge) {
   ASSERT_TRUE(create_snapshot("s"));
@@ -948,6 +957,25 @@ TEST_F(RestoreEvidenceTest, DeletedVolumeThatIsListedAgainStopsNoGroupPeer) {
   volume = open_export("v");
   EXPECT_TRUE(write_chunk(0, 2));
   EXPECT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+}
+
+TEST_F(RestoreEvidenceTest, DeletionThatAGatewayHasMissedStopsNoSnapshotOfTheGroup) {
+  ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+  ASSERT_TRUE(attach_volume("w"));
+  ASSERT_TRUE(
+      execute_request("set_consistency_group { names: ['v', 'w'] consistency_group: 'g' }"));
+  world.run_for(5s);
+  take_backup();
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  ASSERT_TRUE(execute_request("detach_volumes { names: 'w' force: true }"));
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+  world.run_for(5s);
+  start_restore();
+  world.get_network().heal_partitions();
+  world.run_for(60s);
+  const bool is_created =
+      run_request("create_snapshots {{ snapshot: 's' consistency_group: 'g' }}");
+  run_expected_failure([&] { EXPECT_TRUE(is_created); });
 }
 
 TEST_F(RestoreEvidenceTest, RecoveredVolumeGetsItsTenant) {

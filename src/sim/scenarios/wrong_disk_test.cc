@@ -37,6 +37,34 @@ TEST_F(WrongDiskTest, VolumeServesOnceTwoNodesHaveTheirRightDisksAgain) {
   EXPECT_TRUE(verify_volume());
 }
 
+// The group waits for the third voter while the right disks first run.
+TEST_F(WrongDiskTest, RightDisksServeAfterASecondRestart) {
+  const Images old_images = restart_nodes();
+  ASSERT_TRUE(write_all_chunks(2));
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  const Images right_images = restart_nodes(old_images);
+  cluster.get_nodes()[2]->crash(CrashKind::kKill);
+  restart_nodes(right_images);
+  restart_nodes();
+  cluster.get_nodes()[2]->start();
+  const bool is_served = verify_volume();
+  run_expected_failure([&] { EXPECT_TRUE(is_served); });
+}
+
+class UnfinalizedWrongDiskTest : public WrongDiskTest {
+ protected:
+  UnfinalizedWrongDiskTest() { select_cluster_version(kPreviousVersion); }
+};
+
+TEST_F(UnfinalizedWrongDiskTest, VolumeServesOnceTwoNodesHaveTheirRightDisksAgain) {
+  const Images old_images = restart_nodes();
+  ASSERT_TRUE(write_all_chunks(2));
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  restart_nodes(restart_nodes(old_images));
+  const bool is_served = verify_volume();
+  run_expected_failure([&] { EXPECT_TRUE(is_served); });
+}
+
 // The old images catch up one after the other, and then alone store a write.
 TEST_F(WrongDiskTest, RightDisksServeNoOlderDataOnceTheOldImagesHaveVoted) {
   const Images old_images = restart_nodes();
