@@ -15,7 +15,7 @@ from faults.overlaps import OverlapInjector
 from faults.recorder import Recorder
 from faults.workload import WORKLOADS
 from support.cluster import BINARY, Cluster
-from support.fault_device_cluster import FaultDeviceCluster
+from support.fault_device_cluster import manage_fault_device_cluster
 
 KINDS = ("faults", "operations", "overlaps")
 
@@ -87,10 +87,11 @@ def main() -> int:
                         help="of the whole site in each round; others strike during operations")
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
-        device_stack = stack.enter_context(contextlib.ExitStack())
-        cluster = (FaultDeviceCluster(options.directory, device_stack) if options.power_losses
-                   else Cluster(options.directory))
-        stack.callback(cluster.stop_cluster)
+        if options.power_losses > 0:
+            cluster = stack.enter_context(manage_fault_device_cluster(options.directory))
+        else:
+            cluster = Cluster(options.directory)
+            stack.callback(cluster.stop_cluster)
         try:
             return 0 if run_continuous_faults(
                 cluster, options.duration, options.seed, options.kinds, options.device_profile,

@@ -121,9 +121,10 @@ class FaultInjector:
         """Cuts the power of `names`. Writes must resume while one random host is missing."""
         assert isinstance(self.cluster, FaultDeviceCluster)
         missing_node = None if host_fate == "present" else self.random.choice(self.nodes)
-        self.recorder.record_note(f"power loss: {host_fate=} {missing_node=} {names=}")
+        self.recorder.record_note(f"power loss of {len(names)} processes: {host_fate=} "
+                                  f"{missing_node=}")
         self.unflushed_block_count += cut_power(self.cluster, names, self.random)
-        for name in sorted(self.random.sample(names, len(names)), key=lambda n: n != "etcd-0"):
+        for name in self.random.sample(names, len(names)):
             if name != missing_node:
                 self.cluster.start_process(name)
         self.recorder.wait_for_writes()

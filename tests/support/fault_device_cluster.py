@@ -2,8 +2,9 @@
 
 import contextlib
 from pathlib import Path
+from typing import Iterator
 
-from support.cluster import Cluster
+from support.cluster import Cluster, run_steadydisk
 from support.fault_device import FaultDevice
 
 
@@ -44,3 +45,14 @@ class FaultDeviceCluster(Cluster):
     def erase_disk(self, node: str) -> None:
         self.get_store_path(node)
         self.devices[node].erase_store()
+
+
+@contextlib.contextmanager
+def manage_fault_device_cluster(directory: Path) -> Iterator[FaultDeviceCluster]:
+    """Yields a cluster that is not yet started, and stops it before its devices are unmounted."""
+    with contextlib.ExitStack() as stack:
+        cluster = FaultDeviceCluster(directory, stack)
+        try:
+            yield cluster
+        finally:
+            run_steadydisk("cluster", "down", directory, check=False)
