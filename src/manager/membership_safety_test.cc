@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "catalog/catalog_keys.h"
+#include "control/heartbeat_timing.h"
 #include "manager/manager_fixture.h"
 
 namespace steadydisk {
@@ -214,6 +215,17 @@ TEST_F(EvictionTest, WaitsUntilBothOtherVotersHaveAppliedAGeneration) {
   ASSERT_TRUE(world_.run_until(
       [&] { return get_committed_membership().generation > membership_.generation; }, 3s));
   pause_peer();
+  EXPECT_FALSE(wait_for_eviction());
+}
+
+TEST_F(EvictionTest, IsAbandonedOnceTheNodeHasSpace) {
+  fill_group();
+  ASSERT_TRUE(world_.run_until(
+      [&] { return get_committed_membership().generation > membership_.generation; }, 3s));
+  pause_peer();
+  groups_.used_bytes.clear();
+  world_.run_for(kHeartbeatInterval + 10ms);
+  hosts_[get_node_index(peer_name_)].process.set_paused(false);
   EXPECT_FALSE(wait_for_eviction());
 }
 

@@ -36,6 +36,12 @@ uint64_t get_excess_bytes(const NodeState& node) {
   return node.statistics.is_full() ? 1 : 0;  // For metadata or memory, one copy at a time.
 }
 
+bool has_whole_margin(const NodeState& node) {
+  return !node.statistics.is_full() &&
+         node.statistics.used_bytes() + get_rebuild_margin_bytes(node) <=
+             node.statistics.write_limit_bytes();
+}
+
 void log_eviction(const NodeState& node, std::string_view copy_kind, GroupId group_id,
                   uint64_t used_bytes) {
   count_rare_path<"manager.copy_evicted">();
@@ -143,7 +149,7 @@ bool CopyEvictor::advance_eviction(Eviction& eviction) {
   const NodeState& node = context_.state.get_node(eviction.member.node_id);
   const int voter_index = find_voter_index(group->record, node);
   const GroupHealth health = assess_group(context_.state, *group);
-  if (!is_substitute(group->record, group->record.voters(voter_index)) ||
+  if (has_whole_margin(node) || !is_substitute(group->record, group->record.voters(voter_index)) ||
       !can_remove_voter(context_.state, *group, health, voter_index)) {
     count_rare_path<"manager.eviction_abandoned">();
     return false;
