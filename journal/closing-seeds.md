@@ -1,0 +1,10 @@
+# New simulator seeds before release 0.3.0
+
+Seeds from 41000000 were new. Four of the first 25,000 failed at b27e0c05, and none of them lost data or returned a wrong byte.
+
+| Seed | Checker | Cause | Outcome |
+| --- | --- | --- | --- |
+| 41014526 | Progress | Below cluster version 4, a power loss garbled a sector of a voter's journal record. The spare's disk was then lost, and the other voters restarted. Those two members could have held the only copies of a write, so the groups waited. | The known issue of garbled sectors before `upgrade finalize`, followed by a documented limit. The simulator does not count that sector as a fault. |
+| 41016672 | Decision | An eviction waited 3.5 s for the other voters. A deletion freed the space meanwhile, but the copy was evicted, and rebuilt on the same node. | Fixed: the eviction is abandoned. `EvictionTest.IsAbandonedOnceTheNodeHasSpace` failed first. |
+| 41021875 | Status | A port was blocked 3.7 s before all managers stopped. The next leader needs 3 s of its own reports for that verdict, so the detection took longer than the checker's 8 s. | A known issue, by reading. The checker is unchanged. |
+| 41024360 | Decision | A working voter lost its vote to a member behind a blocked port. | The seed passes after [that fix](bug-unverified-move-target.md). It was not traced separately. |
