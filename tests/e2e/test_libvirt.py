@@ -3,17 +3,17 @@
 import concurrent.futures
 import contextlib
 import os
-import re
 import tempfile
 from pathlib import Path
 from typing import Callable, Iterator, NamedTuple
 
 import pytest
 
-from support.cluster import MIB, REPOSITORY, Cluster, wait_until
+from support.cluster import MIB, Cluster, wait_until
 from support.guest import import_disk
 from support.guest_image import GuestImage, build_guest_image
 from support.hypervisor import Hypervisor, LibvirtGuest, create_network
+from support.manual import read_script
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root")
 
@@ -25,9 +25,7 @@ class Fleet(NamedTuple):
 
 
 def read_recipe(heading: str) -> str:
-    """Returns the first code block below `heading`."""
-    manual = (REPOSITORY / "docs/operations/qemu.md").read_text()
-    return re.findall(rf"# {heading}\n.*?```\w*\n(.*?)```", manual, re.DOTALL)[0]
+    return read_script("operations/qemu.md", heading)
 
 
 def boot_guest(hypervisor: Hypervisor, guest: LibvirtGuest) -> None:
