@@ -107,8 +107,10 @@ class FaultInjector:
         self.cluster.resume_cluster()
 
     def lose_quorum(self) -> None:
-        """Pauses all nodes but one, so that no write may be acknowledged."""
-        paused = self.random.sample(self.nodes, len(self.nodes) - 1)
+        """Pauses all nodes but a primary, so that no write may be acknowledged."""
+        groups = self.recorder.retry_command("volume", "show", self.recorder.volumes[0])["groups"]
+        primary = self.random.choice(groups)["primary"]
+        paused = [name for name in self.nodes if name != primary]
         pids = self.cluster.get_pids()
         with pause_processes(self.cluster, *paused):
             wait_until(lambda: all(is_stopped(pids[name]) for name in paused), "the nodes stop")
