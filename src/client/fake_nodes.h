@@ -200,10 +200,16 @@ class FakeNodes {
       ++data_read_counts[self.node_id];
       read_reply.data = Buffer::allocate_zeroed(size_t{request.blocks.count} * kBlockSize);
     }
+    if (request.kind == ReadRequest::Kind::kChanges) {  // Since the empty group.
+      read_reply.changes.emplace().end_block = request.blocks.get_end();
+    }
     for (auto block = group.blocks.lower_bound(request.blocks.first);
          block != group.blocks.lower_bound(request.blocks.get_end()); ++block) {
       if (request.kind == ReadRequest::Kind::kAllocation) {
         read_reply.allocated_blocks.insert({block->first, block->first + 1});
+      } else if (read_reply.changes) {
+        read_reply.changes->changed_blocks.insert({block->first, block->first + 1});
+        read_reply.changes->data_blocks = read_reply.changes->changed_blocks;
       } else if (request.kind == ReadRequest::Kind::kData) {
         std::ranges::copy(
             block->second.get_bytes(),

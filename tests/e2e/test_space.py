@@ -38,6 +38,49 @@ def test_discard_of_a_never_written_volume_uses_no_space(make_cluster):
     assert get_node_statistics(cluster)["metadata_bytes"] < 64 << 10
 
 
+def list_data_offsets(handle, size_bytes):
+    offsets, end_offset, query_count = [], 0, 0
+
+    def add_extents(_context, _offset, values, _error):
+        nonlocal end_offset
+        for length, flags in zip(values[::2], values[1::2]):
+            if flags == 0:
+                offsets.extend(range(end_offset, end_offset + length, len(BLOCK)))
+            end_offset += length
+
+    while end_offset < size_bytes:
+        handle.block_status(min(2 * GIB, size_bytes - end_offset), end_offset, add_extents)
+        query_count += 1
+    return offsets, query_count
+
+
+def test_map_and_discard_of_a_sparse_volume_and_its_clone_find_every_block(make_cluster):
+    size_bytes = 64 * GIB
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=3, capacity="64MiB")
+    cluster.create_attached_volume("disk", size_bytes)
+    offsets = sorted(random.Random(1).sample(range(0, size_bytes, len(BLOCK)), 12))
+    with cluster.open_export("disk") as handle:
+        for offset in offsets:
+            handle.pwrite(BLOCK, offset)
+    cluster.run_command("snapshot", "create", "disk@before")
+    cluster.run_command("volume", "create", "clone", "--from", "disk@before")
+    cluster.run_command("volume", "attach", "clone", "--gateway", "gateway-0")
+    cluster.run_command("volume", "wait", "clone")
+    for export in ("disk", "clone"):
+        handle = nbd.NBD()
+        handle.add_meta_context("base:allocation")
+        handle.connect_uri(cluster.get_nbd_uri(export))
+        data_offsets, query_count = list_data_offsets(handle, size_bytes)
+        assert data_offsets == offsets
+        assert query_count < 100
+        for offset in range(0, size_bytes, 2 * GIB):
+            handle.trim(2 * GIB, offset)
+        assert all(handle.pread(len(BLOCK), offset) == bytes(len(BLOCK)) for offset in offsets)
+        assert list_data_offsets(handle, size_bytes)[0] == []
+        handle.shutdown()
+
+
 def test_nightly_trims_and_snapshots_cost_what_they_replace(make_cluster):
     cluster = make_cluster()
     cluster.start_cluster(nodes=3, capacity="64MiB")

@@ -228,13 +228,28 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   void submit_allocation_query(uint64_t offset, uint64_t size, AllocationCallback on_done,
                                const IoOptions& options) override {
     VolumeRequest::QueryCallback on_queried =
-        [on_done = std::move(on_done)](Result<Changes> result) mutable {
+        [this, end_offset = offset + size,
+         on_done = std::move(on_done)](Result<Changes> result) mutable {
+          if (result && result->data_bytes.empty() && result->end_offset < end_offset &&
+              session_->requests_.can_query_holes()) {
+            extend_hole({result->end_offset, end_offset}, std::move(on_done));
+            return;
+          }
           on_done(result.map([](Changes& found) {
             return Allocation{found.end_offset, std::move(found.data_bytes)};
           }));
         };
     submit_request(offset, size, {.on_done = std::move(on_queried), .kind = Kind::kAllocation},
                    options);
+  }
+
+  // The changes since the empty volume are its data too. That query is paced, but skips holes.
+  void extend_hole(Interval rest, AllocationCallback on_done) {
+    query_changes("", rest.begin, rest.end - rest.begin,
+                  [rest, on_done = std::move(on_done)](Result<Changes> found) mutable {
+                    on_done(found ? Allocation{found->end_offset, std::move(found->data_bytes)}
+                                  : Allocation{rest.begin, {}});
+                  });
   }
 
   // A query answers only for a prefix of its range.

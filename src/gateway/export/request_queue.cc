@@ -187,7 +187,9 @@ void RequestQueue::enqueue_request(std::list<Request>::iterator request, Flow& f
 
 void RequestQueue::admit_request(std::list<Request>::iterator request, Instant now) {
   request->times.release_time = now;
-  if (const std::optional<FlowIndex> index = select_flow(*request)) {
+  if (should_query_holes(*request)) {
+    hold_for_hole_query(request);
+  } else if (const std::optional<FlowIndex> index = select_flow(*request)) {
     Flow& flow = flows_[*index];
     const size_t cost = get_transfer_cost(request->get_data_bytes());
     // A copy's requests all collect in its slower flow. The other one is no base load either.
@@ -222,6 +224,7 @@ void RequestQueue::start_serving() {
 
 void RequestQueue::pause_serving(Callback<> on_idle) {
   is_serving_ = false;
+  cancel_hole_query();
   on_idle_ = std::move(on_idle);
   report_if_idle();
 }
@@ -311,7 +314,8 @@ bool RequestQueue::overlaps_earlier_write(
 void RequestQueue::dispatch_pieces(Flow& flow) {
   fill_window(flow);
   // The write flow orders a write after the earlier ones in that flow.
-  while (!held_writes_.empty() && !overlaps_flow(*held_writes_.front(), kAppendFlow)) {
+  while (!held_writes_.empty() && !overlaps_flow(*held_writes_.front(), kAppendFlow) &&
+         !(held_writes_.front()->awaits_hole_query && hole_query_timer_.is_pending())) {
     enqueue_request(held_writes_.front(), flows_[kWriteFlow]);
     held_writes_.pop_front();
     fill_window(flows_[kWriteFlow]);
@@ -525,6 +529,9 @@ void RequestQueue::finish_piece(std::list<Piece>::iterator piece, Result<> resul
   flow.window.remove_piece(piece->cost);
   request->pieces.erase(piece);
   GroupWrite::resume_writes(group);
+  if (should_query_holes(*request)) {
+    query_holes(*request);
+  }
   if (request->pieces.empty() && request->is_split()) {
     complete_request(*request);
     requests_.erase(request);

@@ -61,6 +61,9 @@ class RequestQueue {
   void request_promotion();
   bool needs_promotion() const { return standby_ && !standby_->on_promotion_needed; }
 
+  // Whether a change query without a base can list the data. That of a clone waits for its copy.
+  bool can_query_holes() const;
+
   // These two show whether the volume is available. The first omits background reads.
   std::optional<Wait> find_oldest_piece() const;
   const std::optional<FailedRequest>& get_last_failed_request() const { return last_failed_; }
@@ -115,6 +118,7 @@ class RequestQueue {
     uint64_t barrier_round = 0;  // The first that started after the request arrived.
     Flow* flow = nullptr;        // Null until the admission, and in `held_writes_`.
     size_t piece_count = 0;
+    bool awaits_hole_query = false;
     std::list<Piece> pieces;
   };
   struct Standby {
@@ -156,6 +160,11 @@ class RequestQueue {
   void report_if_idle();
   void check_waiting_pieces();
   std::vector<GroupWrite*> list_writes();
+  bool should_query_holes(const Request& request) const;
+  void hold_for_hole_query(std::list<Request>::iterator zeroing);
+  void query_holes(Request& zeroing);
+  void cancel_hole_query();
+  void skip_holes(const Result<Volume::Changes>& answer);
 
   GatewayContext& context_;
   const std::vector<std::unique_ptr<GroupClient>>& groups_;
@@ -179,6 +188,9 @@ class RequestQueue {
   std::array<Flow, kFlowCount> flows_;
   AppendDetector append_detector_;
   std::list<Request> requests_;
+  bool is_hole_query_pending_ = false;
+  Timer hole_query_timer_{context_.pool.get_runtime().loop};
+  Lifetime lifetime_;  // The client of that query.
 };
 
 }  // namespace steadydisk
