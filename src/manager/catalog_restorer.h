@@ -19,6 +19,10 @@ class CatalogRestorer final : public ControlServer::Observer {
                   CatalogContents catalog, Callback<> on_done);
 
   void handle_message(ConnectionId id, const proto::ToManager& message) override;
+  // It runs no request. The next leader authorizes the repetition, whereas a denial would be final.
+  bool is_snapshot_shared(const std::string& /*volume*/, const std::string& /*snapshot*/) override {
+    return true;
+  }
   void handle_close(ConnectionId id) override {
     registrations_.erase(id);
     partial_inventories_.erase(id);

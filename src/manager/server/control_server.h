@@ -22,10 +22,7 @@ class ControlServer {
     virtual void handle_message(ConnectionId id, const proto::ToManager& message) = 0;
     // Not called for close_connection().
     virtual void handle_close(ConnectionId id) = 0;
-    virtual bool is_snapshot_shared(const std::string& /*volume*/,
-                                    const std::string& /*snapshot*/) {
-      return false;
-    }
+    virtual bool is_snapshot_shared(const std::string& volume, const std::string& snapshot) = 0;
 
    protected:
     ~Observer() = default;
