@@ -78,8 +78,12 @@ std::optional<Failure> validate_request(const Request& request, const Export& ta
   if (request.command == Command::kBlockStatus && target.contexts.empty()) {
     return make_failure(Status::kInvalid, "no metadata context was negotiated");
   }
+  // NBD cannot announce a resize, but Linux's driver can be told of one while it stays connected.
+  const DeviceGeometry geometry{
+      target.volume ? target.volume->get_size() : target.geometry.size_bytes,
+      target.geometry.is_read_only};
   const std::optional<RequestViolation> violation =
-      find_request_violation(target.geometry, traits->kind, request.offset, request.size);
+      find_request_violation(geometry, traits->kind, request.offset, request.size);
   if (!violation) {
     return std::nullopt;
   }

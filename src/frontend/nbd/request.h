@@ -22,7 +22,7 @@ struct Export {
   std::unique_ptr<Volume> volume;  // Null if it had ended before a reload.
   bool has_structured_replies = false;
   std::vector<std::string> contexts;  // The selected metadata contexts. Their ids count from 1.
-  DeviceGeometry geometry;            // As announced. NBD cannot announce a resize.
+  DeviceGeometry geometry;            // As announced.
   bool is_background = false;
   std::unique_ptr<ClientRegistration> registration;  // Null without a ClientRegistry.
 };
