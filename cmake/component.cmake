@@ -48,6 +48,23 @@ function(add_component name)
   endforeach()
 endfunction()
 
+# Adds the gRPC services of .proto files that add_protobuf_sources() has compiled.
+function(add_grpc_sources name)
+  find_program(GRPC_PLUGIN grpc_cpp_plugin REQUIRED)
+  set(output_root ${PROJECT_BINARY_DIR}/generated)
+  foreach(proto_file ${ARGN})
+    file(RELATIVE_PATH path ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR}/${proto_file})
+    string(REGEX REPLACE "\\.proto$" ".grpc.pb" stem ${output_root}/${path})
+    add_custom_command(
+      OUTPUT ${stem}.cc ${stem}.h
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --plugin=protoc-gen-grpc=${GRPC_PLUGIN}
+              --grpc_out ${output_root} ${path}
+      DEPENDS ${proto_file})
+    target_sources(steadydisk_${name} PRIVATE ${stem}.cc ${stem}.h)
+    target_sources(${name}_generated_sources PRIVATE ${stem}.h)
+  endforeach()
+endfunction()
+
 # Compiles .proto files of the current directory into steadydisk_<name>. The generated header of
 # src/a/b.proto is included as "a/b.pb.h".
 function(add_protobuf_sources name)

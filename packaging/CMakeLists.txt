@@ -5,6 +5,7 @@ install(TARGETS steadydisk steadydisk-bench DESTINATION bin)
 install(PROGRAMS steadydisk-etcdctl DESTINATION bin)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs examples monitoring TYPE DOC PATTERN *.md EXCLUDE)
 install(FILES ${PROJECT_SOURCE_DIR}/src/api/steadydisk_v1.proto DESTINATION share/steadydisk)
+install(DIRECTORY kubernetes DESTINATION share/steadydisk USE_SOURCE_PERMISSIONS)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME steadydisk.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME steadydisk.conf)
 install(FILES systemd/steadydisk-gateway.socket systemd/steadydisk.slice

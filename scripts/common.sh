@@ -33,6 +33,9 @@ install_packages() {
     run_as_root service etcd stop
     run_as_root update-rc.d etcd disable
   fi
+  if [[ " ${missing_packages[*]} " == *" containerd "* && -d /run/systemd/system ]]; then
+    run_as_root systemctl disable --now containerd
+  fi
   if [[ " ${missing_packages[*]} " == *" postgresql-15 "* && -d /etc/postgresql/15/main ]]; then
     run_as_root pg_ctlcluster 15 main stop || true  # In a container it has not been started.
     echo manual | run_as_root tee /etc/postgresql/15/main/start.conf >/dev/null

@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "daemon/api_daemon.h"
+#include "daemon/csi_daemon.h"
 #include "daemon/exporter_daemon.h"
 #include "daemon/gateway_daemon.h"
 #include "daemon/huge_page_heap.h"
@@ -17,10 +18,10 @@ namespace {
 using FlagValues = std::map<std::string, std::string>;  // By setting key.
 
 // A flag overrides the file.
-Result<> load_settings(const CommandContext& context, const FlagValues& flag_values,
+Result<> load_settings(const std::optional<std::string>& config_path, const FlagValues& flag_values,
                        SettingTable& table) {
-  if (context.config_path) {
-    if (Result<> result = table.load_file(*context.config_path); !result) {
+  if (config_path) {
+    if (Result<> result = table.load_file(*config_path); !result) {
       return result;
     }
   }
@@ -66,9 +67,11 @@ void add_daemon_command(CLI::App& app, CommandContext& context, const std::strin
       restart_with_vector_memcpy();
       prepare_huge_page_heap();
     }
-    return load_settings(context, state->flag_values, state->table).and_then([&] {
-      return state->daemon.run_daemon();
-    });
+    // The controller service is a client, so it finds the cluster as the other commands do.
+    const bool is_client = std::is_same_v<Daemon, CsiDaemon> && !context.get_config_path().empty();
+    return load_settings(is_client ? context.get_config_path() : context.config_path,
+                         state->flag_values, state->table)
+        .and_then([&] { return state->daemon.run_daemon(); });
   });
   command.footer("--config FILE reads these settings from TOML, with underscores for hyphens.");
   for (const Setting& setting : state->table.get_settings()) {
@@ -85,6 +88,7 @@ void add_daemon_commands(CLI::App& app, CommandContext& context) {
   add_daemon_command<ExporterDaemon>(app, context, "exporter",
                                      "Serve metrics to Prometheus in the foreground");
   add_daemon_command<ApiDaemon>(app, context, "api", "Serve the gRPC API in the foreground");
+  add_daemon_command<CsiDaemon>(app, context, "csi", "Run the CSI plugin in the foreground");
   add_daemon_command<WorkerDaemon>(app, context, "worker", "Run a backup worker in the foreground");
   add_daemon_command<ManagerDaemon>(app, context, "manager", "Run a manager in the foreground");
 }

@@ -14,6 +14,13 @@ namespace {
 
 constexpr size_t kGreetingSize = 18;
 constexpr size_t kOptionReplyHeaderSize = 20;
+constexpr time_t kHandshakeTimeoutSeconds = 10;
+
+void set_timeout(const FileDescriptor& probe, time_t seconds) {
+  const timeval timeout{.tv_sec = seconds};
+  setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
+  setsockopt(probe.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout));
+}
 
 // `operation` is bind or connect. The result is invalid if it fails.
 FileDescriptor open_socket(const std::string& address,
@@ -25,9 +32,7 @@ FileDescriptor open_socket(const std::string& address,
   const SocketAddress& target = resolved->front();
   FileDescriptor probe(socket(target.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
   // A paused process's backlog can be full.
-  const timeval timeout{.tv_sec = 1};
-  setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
-  setsockopt(probe.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout));
+  set_timeout(probe, 1);
   return operation(probe.get(), target.get_pointer(), target.size) == 0 ? std::move(probe)
                                                                         : FileDescriptor();
 }
@@ -39,14 +44,18 @@ std::vector<std::byte> receive_bytes(const FileDescriptor& probe, size_t size) {
   return bytes;
 }
 
-// Returns the names in the NBD_REP_SERVER replies.
-Result<std::set<std::string>> send_option(const std::filesystem::path& socket_path,
-                                          nbd::Option option, std::string_view data) {
-  const FileDescriptor probe = open_socket("unix:" + socket_path.string(), connect);
+FileDescriptor connect_unix_socket(const std::filesystem::path& path) {
+  return open_socket("unix:" + path.string(), connect);
+}
+
+// Returns the bodies of the replies before the acknowledgement.
+Result<std::vector<std::vector<std::byte>>> send_option(const FileDescriptor& probe,
+                                                        nbd::Option option,
+                                                        const nbd::Packet& data) {
   const nbd::Packet request(uint32_t{nbd::kHandshakeFixedNewstyle}, nbd::kOptionMagic, option,
-                            static_cast<uint32_t>(data.size()), data);
+                            data.get_size(), data);
   send(probe.get(), request.get_bytes().data(), request.get_size(), MSG_NOSIGNAL);
-  std::set<std::string> names;
+  std::vector<std::vector<std::byte>> bodies;
   bool is_valid = receive_bytes(probe, kGreetingSize).size() == kGreetingSize;
   while (is_valid) {
     const std::vector<std::byte> header_bytes = receive_bytes(probe, kOptionReplyHeaderSize);
@@ -54,23 +63,21 @@ Result<std::set<std::string>> send_option(const std::filesystem::path& socket_pa
     const bool is_reply = header.read_field<uint64_t>() == nbd::kOptionReplyMagic;
     header.read_bytes(sizeof(nbd::Option));
     const auto type = header.read_field<nbd::OptionReply>();
+    const auto size = header.read_field<uint32_t>();
     if (!is_reply || header.is_truncated()) {
       break;
     }
     if (type == nbd::OptionReply::kAck) {
-      return names;
+      return bodies;
     }
-    const std::vector<std::byte> body_bytes = receive_bytes(probe, header.read_field<uint32_t>());
-    if (type != nbd::OptionReply::kServer) {
-      return make_error(
-          type == nbd::OptionReply::kUnknownExport ? ErrorCode::kNotFound
-                                                   : ErrorCode::kUnsupportedVersion,
-          "{}",
-          std::string_view(reinterpret_cast<const char*>(body_bytes.data()), body_bytes.size()));
+    const std::vector<std::byte>& body = bodies.emplace_back(receive_bytes(probe, size));
+    if (type != nbd::OptionReply::kServer && type != nbd::OptionReply::kInfo) {
+      return make_error(type == nbd::OptionReply::kUnknownExport ? ErrorCode::kNotFound
+                                                                 : ErrorCode::kUnsupportedVersion,
+                        "{}",
+                        std::string_view(reinterpret_cast<const char*>(body.data()), body.size()));
     }
-    nbd::PacketReader body(body_bytes);
-    names.emplace(body.read_string());
-    is_valid = !body.is_truncated();
+    is_valid = body.size() == size;
   }
   return make_error(ErrorCode::kUnavailable, "{}",
                     probe.is_valid() ? "no complete reply to the NBD option" : "cannot connect");
@@ -83,18 +90,49 @@ bool can_bind(const std::string& address) { return open_socket(address, bind).is
 bool can_connect(const std::string& address) { return open_socket(address, connect).is_valid(); }
 
 Result<std::set<std::string>> list_nbd_exports(const std::filesystem::path& socket_path) {
-  return send_option(socket_path, nbd::Option::kList, "").map_error([&](const Error& error) {
-    return Error{ErrorCode::kUnavailable, fmt::format("cannot list the exports of {}: {}",
-                                                      socket_path.string(), error.message)};
-  });
+  const auto bodies =
+      send_option(connect_unix_socket(socket_path), nbd::Option::kList, nbd::Packet());
+  if (!bodies) {
+    return make_error(ErrorCode::kUnavailable, "cannot list the exports of {}: {}",
+                      socket_path.string(), bodies.error().message);
+  }
+  std::set<std::string> names;
+  for (const std::vector<std::byte>& body : *bodies) {
+    names.emplace(nbd::PacketReader(body).read_string());
+  }
+  return names;
 }
 
 Result<> forget_nbd_clients(const std::filesystem::path& socket_path, const std::string& name) {
-  if (const auto reply = send_option(socket_path, nbd::Option::kForgetClients, name); !reply) {
+  if (const auto reply = send_option(connect_unix_socket(socket_path), nbd::Option::kForgetClients,
+                                     nbd::Packet(name));
+      !reply) {
     return make_error(reply.error().code, "cannot forget the clients of '{}' through {}: {}", name,
                       socket_path.string(), reply.error().message);
   }
   return {};
+}
+
+Result<NbdConnection> connect_nbd_export(const std::filesystem::path& socket_path,
+                                         const std::string& name) {
+  NbdConnection connection{connect_unix_socket(socket_path)};
+  set_timeout(connection.socket, kHandshakeTimeoutSeconds);
+  const auto bodies =
+      send_option(connection.socket, nbd::Option::kGo,
+                  nbd::Packet(static_cast<uint32_t>(name.size()), name, uint16_t{0}));
+  if (!bodies) {
+    return make_error(bodies.error().code, "cannot open '{}' through {}: {}", name,
+                      socket_path.string(), bodies.error().message);
+  }
+  for (const std::vector<std::byte>& body : *bodies) {
+    if (nbd::PacketReader reader(body);
+        reader.read_field<nbd::InfoType>() == nbd::InfoType::kExport) {
+      connection.size_bytes = reader.read_field<uint64_t>();
+      connection.flags = reader.read_field<uint16_t>();
+    }
+  }
+  set_timeout(connection.socket, 0);
+  return connection;
 }
 
 }  // namespace steadydisk

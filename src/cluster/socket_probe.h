@@ -1,12 +1,14 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <set>
 #include <string>
 
 #include "base/result.h"
+#include "posix/descriptor.h"
 
-// Blocking probes of a local cluster's sockets. An address is as in class Network.
+// Blocking probes and NBD handshakes on local sockets. An address is as in class Network.
 namespace steadydisk {
 
 bool can_bind(const std::string& address);
@@ -14,5 +16,15 @@ bool can_connect(const std::string& address);
 Result<std::set<std::string>> list_nbd_exports(const std::filesystem::path& socket_path);
 // Has the gateway admit the former clients of the export `name`.
 Result<> forget_nbd_clients(const std::filesystem::path& socket_path, const std::string& name);
+
+// In the transmission phase, with simple replies. Its socket has no timeout.
+struct NbdConnection {
+  FileDescriptor socket;
+  uint64_t size_bytes = 0;
+  uint16_t flags = 0;
+};
+// Fails with kNotFound if the gateway does not have the export `name`.
+Result<NbdConnection> connect_nbd_export(const std::filesystem::path& socket_path,
+                                         const std::string& name);
 
 }  // namespace steadydisk

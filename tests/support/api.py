@@ -18,16 +18,16 @@ RETRYABLE_CODES = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDE
 
 
 @functools.cache
-def generate_modules() -> tuple[Any, Any]:
+def generate_modules(schema: Path = SCHEMA) -> tuple[Any, Any]:
     """Returns the modules of the messages and of the service."""
     with tempfile.TemporaryDirectory() as directory:
-        shutil.copy(SCHEMA, directory)
-        run_program("protoc", "--python_out=.", "--grpc_python_out=.", SCHEMA.name,
+        shutil.copy(schema, directory)
+        run_program("protoc", "--python_out=.", "--grpc_python_out=.", schema.name,
                     f"--plugin=protoc-gen-grpc_python={shutil.which('grpc_python_plugin')}",
                     cwd=directory)
         sys.path.append(directory)
-        return (importlib.import_module("steadydisk_v1_pb2"),
-                importlib.import_module("steadydisk_v1_pb2_grpc"))
+        return (importlib.import_module(f"{schema.stem}_pb2"),
+                importlib.import_module(f"{schema.stem}_pb2_grpc"))
 
 
 class ApiClient:

@@ -1,0 +1,95 @@
+#include "csi/cluster_client.h"
+
+#include <algorithm>
+#include <future>
+#include <memory>
+#include <utility>
+
+#include "base/export_name.h"
+
+namespace steadydisk::csi {
+
+CallResult<proto::AdminReply> ClusterClient::send_request(proto::AdminRequest request) {
+  const auto promise = std::make_shared<std::promise<Result<proto::AdminReply>>>();
+  std::future<Result<proto::AdminReply>> future = promise->get_future();
+  loop_.post([this, promise, request = std::move(request)]() mutable {
+    client_.send_request(std::move(request), [promise](Result<proto::AdminReply> reply) {
+      promise->set_value(std::move(reply));
+    });
+  });
+  return convert_result(future.get());
+}
+
+CallResult<proto::AdminReply> ClusterClient::change_volume(const VolumeView& volume,
+                                                           proto::AdminRequest request) {
+  request.mutable_issue_clock()->set_next_id(volume.revision);
+  return send_request(std::move(request));
+}
+
+CallResult<VolumeView> ClusterClient::get_volume(const std::string& name) {
+  if (name.empty()) {
+    return make_call_error(grpc::INVALID_ARGUMENT, "the request has an empty volume_id");
+  }
+  proto::AdminRequest request;
+  request.mutable_list_volumes()->set_name(name);
+  return send_request(std::move(request)).map([](const proto::AdminReply& reply) {
+    return VolumeView{reply.volumes(0), reply.revision()};
+  });
+}
+
+CallResult<proto::SnapshotInfo> ClusterClient::get_snapshot(const std::string& id) {
+  CallResult<proto::SnapshotInfo> snapshot =
+      make_call_error(grpc::NOT_FOUND, "snapshot '{}' does not exist", id);
+  const ExportName parts = split_export_name(id);
+  if (parts.volume.empty() || parts.snapshot.value_or("").empty()) {
+    return snapshot;
+  }
+  proto::ListSnapshots selection;
+  selection.set_volume(parts.volume);
+  selection.set_snapshot(*parts.snapshot);
+  const auto visit = [&](const proto::SnapshotInfo& info) {
+    if (info.name() == parts.snapshot) {
+      snapshot = info;
+    }
+    return !snapshot;
+  };
+  return visit_snapshots(selection, visit).and_then([&] { return snapshot; });
+}
+
+CallResult<> ClusterClient::visit_volumes(const std::string& first_name, uint32_t page_size,
+                                          absl::FunctionRef<bool(const proto::VolumeInfo&)> visit) {
+  proto::AdminRequest request;
+  proto::ListPage& page = *request.mutable_list_volumes()->mutable_page();
+  page.set_size(std::min(page_size, kMaxPageSize));
+  page.set_token(first_name);
+  for (;;) {
+    const CallResult<proto::AdminReply> reply = send_request(request);
+    if (!reply) {
+      return tl::unexpected(reply.error());
+    }
+    if (!std::ranges::all_of(reply->volumes(), visit) || reply->next_page_token().empty()) {
+      return {};
+    }
+    page.set_token(reply->next_page_token());
+  }
+}
+
+CallResult<> ClusterClient::visit_snapshots(
+    proto::ListSnapshots selection, absl::FunctionRef<bool(const proto::SnapshotInfo&)> visit) {
+  proto::AdminRequest request;
+  *request.mutable_list_snapshots() = std::move(selection);
+  proto::ListPage& page = *request.mutable_list_snapshots()->mutable_page();
+  page.set_size(kMaxPageSize);
+  for (;;) {
+    const CallResult<proto::AdminReply> reply = send_request(request);
+    if (!reply) {
+      return tl::unexpected(reply.error());
+    }
+    if (!std::ranges::all_of(reply->snapshots(), visit) || reply->next_page_token().empty()) {
+      return {};
+    }
+    page.set_token(reply->next_page_token());
+  }
+}
+
+}  // namespace steadydisk::csi

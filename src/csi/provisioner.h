@@ -1,0 +1,70 @@
+#pragma once
+
+#include <grpcpp/server_context.h>
+
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "csi/cluster_client.h"
+#include "csi/volume_options.h"
+
+namespace steadydisk::csi {
+
+// With it, the longest snapshot id has the 128 bytes that the specification allows.
+inline constexpr size_t kMaxTenantNameBytes = 28;
+
+// Creates and deletes volumes and snapshots. All its state is in the catalog, in names and labels,
+// so a repeated call continues after any interruption. Thread-safe, for calls on distinct objects.
+//
+// A volume's id is its name, [TENANT/]NAME.GENERATION, and a snapshot's is VOLUME@csi.NAME. The
+// cluster deletes no volume that has snapshots, so such a volume only gets a label that hides it,
+// and is deleted with its last snapshot. Meanwhile its NAME passes to the next generation.
+class Provisioner {
+ public:
+  Provisioner(ClusterClient& cluster, const std::string& tenant)
+      : cluster_(cluster), tenant_prefix_(tenant.empty() ? "" : tenant + "/") {}
+
+  // A clone of a volume returns after its copy, or fails once `context` is cancelled.
+  CallResult<> create_volume(const grpc::ServerContext& context,
+                             const spec::CreateVolumeRequest& request, spec::Volume& volume);
+  CallResult<> delete_volume(const std::string& id);
+  CallResult<> create_snapshot(const spec::CreateSnapshotRequest& request,
+                               spec::Snapshot& snapshot);
+  CallResult<> delete_snapshot(const std::string& id);
+  // Fails with NOT_FOUND also for a hidden volume.
+  CallResult<VolumeView> get_visible_volume(const std::string& id);
+
+ private:
+  // The volume that has a requested name, or else the id for it.
+  struct NameLookup {
+    std::string id;
+    std::optional<proto::VolumeInfo> volume;
+  };
+
+  CallResult<NameLookup> look_up_name(const std::string& name);
+  CallResult<proto::VolumeInfo> add_volume(const spec::CreateVolumeRequest& request,
+                                           const std::string& id);
+  CallResult<proto::VolumeInfo> confirm_volume(const spec::CreateVolumeRequest& request,
+                                               const proto::VolumeInfo& volume);
+  CallResult<std::optional<proto::SnapshotInfo>> prepare_source(
+      const spec::CreateVolumeRequest& request);
+  CallResult<> wait_for_copy(const grpc::ServerContext& context, const std::string& id);
+  CallResult<proto::SnapshotInfo> take_snapshot(const std::string& id);
+  // Deletes the volume with its scheduled snapshots, or hides it while it has snapshots of this
+  // driver.
+  CallResult<> release_volume(const VolumeView& volume);
+  CallResult<> release_if_hidden(const std::string& id);
+
+  ClusterClient& cluster_;
+  std::string tenant_prefix_;
+};
+
+bool is_hidden(const proto::VolumeInfo& volume);
+bool is_hidden(const proto::SnapshotInfo& snapshot);
+std::string get_object_id(const proto::VolumeInfo& volume);
+std::string get_object_id(const proto::SnapshotInfo& snapshot);
+spec::Volume describe_volume(const proto::VolumeInfo& info);
+spec::Snapshot describe_snapshot(const proto::SnapshotInfo& info);
+
+}  // namespace steadydisk::csi
