@@ -1,7 +1,11 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <list>
+
 #include "client/fake_nodes.h"
 #include "client/node_pool.h"
+#include "simio/expected_failure.h"
 #include "simio/simulated_thread.h"
 
 namespace steadydisk {
@@ -168,6 +172,66 @@ TEST_F(ThreadedLinkTest, SilentNodeBecomesSuspect) {
   world.run_for(10ms);
   EXPECT_EQ(suspicion_count, 1);
   EXPECT_TRUE(pool.poll_health(1).is_suspect);
+}
+
+// The direct connections leave from a host of their own, whose link to node 1 drops all packets.
+class SilentDirectConnectionTest : public testing::Test {
+ protected:
+  struct Request final : Exchange::Observer {
+    explicit Request(NodePool& pool) : exchange(pool, *this) {
+      exchange.open(1);
+      EXPECT_TRUE(exchange.send(
+          ReadRequest{.header = {1, 1, exchange.make_request_id(0)}, .blocks = {0, 1}}));
+    }
+    void handle_reply(uint16_t /*tag*/, Message&& /*message*/) override {
+      has_reply = true;
+      exchange.close();
+    }
+    void handle_suspicion(bool /*is_connection_lost*/) override {
+      has_suspicion = true;
+      exchange.close();
+    }
+
+    Exchange exchange;
+    bool has_reply = false;
+    bool has_suspicion = false;
+  };
+
+  // The first request is direct, and opens the threaded connection for the later ones.
+  SilentDirectConnectionTest() {
+    for (NodeId id = 1; id <= 2; ++id) {
+      pool.set_node_address(id, FakeNodes::get_name(id) + ":1");
+      pool.poll_health(id);
+    }
+    world.run_for(1s);
+    world.get_network().set_partitioned("direct", FakeNodes::get_name(1), true);
+    requests.emplace_back(pool);
+  }
+
+  SimulatedWorld world;
+  FakeNodes nodes{world};
+  SimulatedProcess process{world, "client"};
+  SimulatedProcess direct_host{world, "direct"};
+  SimulatedNetworkThreads threads{process, process, 1, {0, 0}};
+  NodePool pool{{process, direct_host, process.get_runtime().random, process.get_runtime().versions,
+                 &threads.network},
+                1,
+                /*probe_delay=*/1ms};
+  std::list<Request> requests;
+};
+
+TEST_F(SilentDirectConnectionTest, RequestLeavesItWhileTheThreadedConnectionIsIdle) {
+  world.run_for(10ms);
+  EXPECT_TRUE(requests.front().has_suspicion);
+}
+
+TEST_F(SilentDirectConnectionTest, RequestLeavesItWhileTheThreadedConnectionIsBusy) {
+  for (int count = 0; count < 10; ++count) {
+    world.run_for(1ms);
+    requests.emplace_back(pool);
+  }
+  ASSERT_GT(std::ranges::count(requests, true, &Request::has_reply), 5);
+  run_expected_failure([&] { EXPECT_TRUE(requests.front().has_suspicion); });
 }
 
 }  // namespace

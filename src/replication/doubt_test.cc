@@ -1,4 +1,5 @@
 #include "replication/group_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
@@ -266,9 +267,8 @@ INSTANTIATE_TEST_SUITE_P(IsIntact, CorruptPreviousVersionTest, testing::Bool());
 
 using UnfinalizedOverlappingDoubtTest = AtClusterVersion<2, OverlappingDoubtTest>;
 
-TEST_F(UnfinalizedOverlappingDoubtTest,
-       GroupWaitsForTheSilentVoterInsteadOfLosingTheAcknowledgedWrite) {
-  EXPECT_FALSE(elect_primary(2));
+TEST_F(UnfinalizedOverlappingDoubtTest, GroupServesAndKeepsTheAcknowledgedWrite) {
+  run_expected_failure([&] { EXPECT_TRUE(elect_primary(2)); });
   get_member(1).restart();
   world.run_for(2s);
   EXPECT_TRUE(elect_primary(3));

@@ -147,6 +147,42 @@ TEST_F(SkippedWriteTest, InstallDoesNotApplyTheIntactBlockOfAWriteThatIsUndone) 
   }
 }
 
+// Member 2 has skipped a write, and member 4 has just replaced the write's other holder. So neither
+// knows the previous version of a later write, which only members 1 and 2 store.
+class UnknownPreviousVersionTest : public UnreadableCopiesTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(UnreadableCopiesTest::SetUp());
+    drop_messages<FetchRequest>();
+    isolated_ids = {2};
+    ASSERT_TRUE(write_block(1, 5, 3));
+    world.run_for(2s);
+    isolated_ids = {3};
+    world.run_for(2s);
+    ASSERT_TRUE(commit_operation(1, make_membership_replacing_member_3()));
+    world.run_for(2s);
+    ASSERT_FALSE(get_gaps(2).empty() || get_gaps(4).empty());
+    isolated_ids = {3, 4};
+    ASSERT_TRUE(write_block(1, 0, 2));
+    lose_all_power();
+  }
+};
+
+TEST_F(UnknownPreviousVersionTest, GroupServesWithoutThePrimaryIfTheWriteIsIntact) {
+  restart_members({2}, 60s);
+  EXPECT_NE(elect_any_primary({2, 4}), 0);
+}
+
+TEST_F(UnknownPreviousVersionTest, GroupServesWithoutThePrimaryIfTheWriteIsCorrupt) {
+  corrupt_write(2, 2);
+  restart_members({2}, 60s);
+  run_expected_failure([&] { EXPECT_NE(elect_any_primary({2, 4}), 0); });
+
+  restart_members({1});
+  ASSERT_NE(elect_any_primary({1, 2, 4}), 0);
+  EXPECT_TRUE(has_data(4, 0, 2) && has_data(4, 5, 3));
+}
+
 // Members 1 and 2 store seed 2 in blocks 0 and 1, and then seed 3 in block 4. The first write is
 // unreadable on both after a power loss. Member 1 commits a substitute with member 3, which skips
 // both writes. Member 1 then goes silent, and member 2 returns and installs the state of member 3.

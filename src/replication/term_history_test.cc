@@ -242,6 +242,17 @@ TEST_F(TermHistoryTest, MemberThatDivergesAfterAnEarlierOutageDoesNotRejoin) {
   EXPECT_FALSE(has_data(2, 0, 2));
 }
 
+using UnfinalizedTermHistoryTest = AtClusterVersion<kPreviousVersion, TermHistoryTest>;
+
+TEST_F(UnfinalizedTermHistoryTest, MemberThatDivergesAfterAnEarlierOutageDoesNotRejoin) {
+  begin_earlier_outage();
+  diverge_member_2();
+  alternate_primary_with(4);
+  deliver_all_messages();
+  world.run_for(20s);
+  run_expected_failure([&] { EXPECT_FALSE(has_data(2, 0, 2)); });
+}
+
 TEST_F(TermHistoryTest, MemberWithAnUnknownTermCompletesTheLastQuorum) {
   raise_cluster_version();
   begin_earlier_outage();

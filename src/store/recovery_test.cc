@@ -1,3 +1,4 @@
+#include "simio/expected_failure.h"
 #include "store/store_fixture.h"
 
 namespace steadydisk {
@@ -63,6 +64,31 @@ TEST_F(RecoveryTest, SmallRecordSurvivesDamagedSector) {
   ASSERT_TRUE(restart_store());
   EXPECT_EQ(get_replica().get_log_tail().size(), 1);
   EXPECT_EQ(get_damaged_position(), LogPosition{});
+}
+
+class LargeRecordTest : public StoreFixture {
+ protected:
+  void garble_sector_of_large_record() {
+    const uint64_t position = store->get_journal_sequence();
+    store->set_node_metadata(std::string(3000, 'x'));
+    sync_store();
+    crash_store();
+    overwrite_sector(geometry.journal.get_block(position), 3);
+  }
+};
+
+TEST_F(LargeRecordTest, SurvivesDamagedSector) {
+  raise_format_version();
+  ASSERT_TRUE(restart_store());
+  garble_sector_of_large_record();
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(get_damaged_position(), LogPosition{});
+}
+
+TEST_F(LargeRecordTest, SurvivesDamagedSectorBeforeTheFinalization) {
+  garble_sector_of_large_record();
+  ASSERT_TRUE(open_store());
+  run_expected_failure([&] { EXPECT_EQ(get_damaged_position(), LogPosition{}); });
 }
 
 TEST_F(RecoveryTest, DamagedLastRecordIsReportedDurably) {

@@ -3,10 +3,12 @@
 import os
 import socket
 import subprocess
+from pathlib import Path
 
 import nbd
 import pytest
 
+from known_issues.expectations import expect_true, fails_always, poll_until
 from support.cluster import MIB, run_program, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import UNWRITABLE_FILES_PREFIX, ProcessCluster
@@ -184,3 +186,24 @@ def test_state_file_suffices_if_the_client_file_cannot_be_created(
     cluster.create_attached_volume("disk", MIB)
     cluster.kill_processes("manager-0")
     cluster.write_export("disk", BLOCK)
+
+
+@fails_always
+def test_state_file_suffices_if_the_client_file_cannot_be_replaced(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_unfinalized_cluster(nodes=3)
+    cluster.create_attached_volume("disk", MIB)
+    cluster.write_export("disk", BLOCK)
+    cluster.kill_processes("manager-0")
+    kill_gateway(cluster)
+    spare_path = Path(cluster.get_nbd_socket() + ".clients.spare")
+    spare_path.unlink(missing_ok=True)
+    spare_path.mkdir()
+    start_gateway(cluster, [])
+
+    with subprocess.Popen(make_writer_command(cluster)) as writer:
+        has_finished = poll_until(lambda: writer.poll() is not None, 5)
+        cluster.start_process("manager-0")
+        assert writer.wait() == 0
+    expect_true(has_finished, "a new client has no answer until a manager runs")

@@ -17,7 +17,9 @@ from typing import Callable
 import nbd
 import pytest
 
+from known_issues.expectations import expect_true, fails_always
 from support.api import ApiClient
+from support.catalog_backup import back_up_catalog
 from support.cluster import (
     BINARY, MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, assert_failure, run_program, run_steadydisk,
     wait_until)
@@ -70,14 +72,24 @@ def start_etcd(tmp_path: Path, start_process: Starter) -> Starter:
     return start_etcd
 
 
+def move_etcd_directory(etc: Path, data_directory: Path) -> None:
+    (etc / "etcd.env").write_text((etc / "etcd.env").read_text().replace(
+        "/var/lib/steadydisk/etcd", str(data_directory)))
+
+
+def kill_processes(running: list[subprocess.Popen[bytes]]) -> None:
+    for process in running:
+        process.kill()
+        process.wait()
+
+
 def test_catalog_is_restored_on_three_control_hosts(tmp_path: Path, start_process: Starter,
                                                     start_etcd: Starter) -> None:
     cluster = Cluster(tmp_path / "deployment")
     hosts = create_deployment(cluster.directory)
     directories = {host: cluster.directory / "hosts" / host for host in hosts}
     for host, etc in directories.items():
-        (etc / "etcd.env").write_text((etc / "etcd.env").read_text().replace(
-            "/var/lib/steadydisk/etcd", str(tmp_path / f"etcd-{host}")))
+        move_etcd_directory(etc, tmp_path / f"etcd-{host}")
         run_steadydisk("format", tmp_path / f"{host}.data", "--size", "64MiB")
         run_steadydisk("join", "node", cluster.directory, host, "--address", hosts[host],
                        "--device", tmp_path / f"{host}.data")
@@ -104,11 +116,6 @@ def test_catalog_is_restored_on_three_control_hosts(tmp_path: Path, start_proces
         return run_steadydisk("catalog", "restore", tmp_path / name,
                               "--host-directory", directories[host], check=check)
 
-    def kill_processes(running: list[subprocess.Popen[bytes]]) -> None:
-        for process in running:
-            process.kill()
-            process.wait()
-
     processes = start_control_hosts()
     create_volume("earlier")
     save_backup("catalog.db")
@@ -133,6 +140,35 @@ def test_catalog_is_restored_on_three_control_hosts(tmp_path: Path, start_proces
         "earlier", "recovered", "restored"]
     wait_until(lambda: cluster.get_status()["health"] == "ok", "all etcd members are up")
     assert (tmp_path / "etcd-host-1.old-1/member").is_dir()
+
+
+@fails_always
+def test_etcd_member_that_missed_a_second_restore_is_refused(
+        tmp_path: Path, start_etcd: Starter, cluster: Cluster) -> None:
+    backup_path = back_up_catalog(cluster)
+    create_deployment(tmp_path / "deployment")
+    directories = {host: tmp_path / "deployment/hosts" / host for host in ("host-1", "host-2")}
+
+    def is_refused() -> bool:
+        return "cluster ID mismatch" in (tmp_path / "etcd-host-1.log").read_text()
+
+    def run_etcdctl(*arguments: str) -> subprocess.CompletedProcess[str]:
+        return run_program(REPOSITORY / "packaging/steadydisk-etcdctl", *arguments, check=False,
+                           environment={"STEADYDISK_HOST_DIRECTORY": str(directories["host-1"])})
+
+    for host, etc in directories.items():
+        move_etcd_directory(etc, tmp_path / f"etcd-{host}")
+        run_steadydisk("catalog", "restore", backup_path, "--host-directory", etc)
+    processes = list(map(start_etcd, directories))
+    wait_until(lambda: run_etcdctl("put", "key", "outdated").returncode == 0, "etcd has a quorum")
+    kill_processes(processes)
+
+    run_steadydisk("catalog", "restore", backup_path, "--host-directory", directories["host-1"])
+    for host in directories:
+        start_etcd(host)
+    wait_until(lambda: is_refused() or "outdated" in run_etcdctl("get", "key").stdout,
+               "the members refuse or accept each other")
+    expect_true(is_refused(), "the outdated member has replaced the restored data")
 
 
 def test_deployment_survives_a_control_host_and_a_gateway_restart(

@@ -42,6 +42,17 @@ def test_each_named_command_and_option_exists():
     assert [line for line in lines if find_unknown_word(line)] == []
 
 
+def test_each_test_of_a_known_issue_exists():
+    sources = "".join(path.read_text() for path in [*REPOSITORY.glob("src/**/*_test.cc"),
+                                                    *REPOSITORY.glob("tests/**/test_*.py")])
+    defined_names = {*re.findall(r"^ *def (test_\w+)", sources, re.M)}
+    for suite, name in re.findall(r"^TEST\w*\((\w+),\s+(\w+)\)", sources, re.M):
+        defined_names |= {suite, f"{suite}.{name}"}
+    names = re.findall(r"`(test_\w+|\w+Test(?:\.\w+)?)`", (MANUAL / "known-issues.md").read_text())
+    assert names
+    assert set(names) - defined_names == set()
+
+
 def test_quickstart_survives_the_loss_of_a_node(make_cluster, tmp_path):
     cluster = make_cluster()
     # `cluster up` then keeps these small stores.

@@ -10,6 +10,7 @@ from xml.etree import ElementTree
 import nbd
 import pytest
 
+from known_issues.expectations import expect_true, fails_always
 from support.cluster import MIB, REPOSITORY, Cluster, assert_failure, run_program, wait_until
 from support.guest import Guest
 from support.guest_image import GuestImage, build_initramfs, find_kernel
@@ -81,6 +82,11 @@ def start_load(guest: Guest) -> Guest:
 def has_alarm(cluster: Cluster, text: str = "") -> bool:
     return any("a client of volume disk is stalled" in cause and text in cause
                for cause in cluster.get_status()["causes"])
+
+
+def get_chardev_name(guest: Guest) -> str:
+    return next(str(device["filename"]) for device in guest.execute_monitor_command("query-chardev")
+                if device["label"] == "disk0")
 
 
 @contextlib.contextmanager
@@ -226,6 +232,49 @@ def test_guest_that_migrates_without_its_gateway_cannot_write(
         cluster.kill_processes("gateway-0")
     wait_until(lambda: has_alarm(cluster, "restart the guest"), "the status has the alarm")
     assert cluster.query_json("volume", "show", "disk")["standby_gateway"] == "gateway-1"
+
+
+def migrate_guest(cluster: Cluster, source: Guest, start_guest: StartGuest) -> Guest:
+    """Returns the destination on gateway-1, which is running."""
+    (volume,) = cluster.query_json("volume", "migrate", "disk", "--to", "gateway-1")
+    destination = start_guest(volume["standby_vhost_user_socket"], is_incoming=True)
+    source.execute_monitor_command("migrate", {"uri": destination.migration_uri})
+    wait_until(lambda: destination.execute_monitor_command("query-status")["status"] != "inmigrate",
+               "the destination has loaded the guest")
+    destination.execute_monitor_command("cont")
+    return destination
+
+
+@fails_always
+def test_guest_migrates_after_a_restart_that_found_it_paused(
+        cluster: Cluster, start_guest: StartGuest) -> None:
+    source = start_guest()
+    cluster.kill_processes("gateway-0")
+    wait_until(lambda: get_chardev_name(source).startswith("disconnected"), "QEMU disconnects")
+    source.execute_monitor_command("stop")
+    cluster.start_process("gateway-0")
+    wait_until(lambda: not get_chardev_name(source).startswith("disconnected"), "QEMU reconnects")
+
+    destination = migrate_guest(cluster, source, start_guest)
+    destination.run_command("(dd if=/dev/vda of=/dev/null count=1 iflag=direct && touch /done &)")
+    wait_until(lambda: has_alarm(cluster, "restart the guest")
+               or "done" in destination.run_command("ls /"), "the read is refused or served")
+    expect_true(not has_alarm(cluster, "restart the guest"), "the destination refuses the disk")
+
+
+@fails_always
+def test_plain_path_admits_a_guest_that_migrates_back_to_a_restarted_gateway(
+        cluster: Cluster, start_guest: StartGuest) -> None:
+    source = start_guest(cluster.query_json("volume", "show", "disk")["plain_vhost_user_socket"])
+    cluster.kill_processes("gateway-0")
+    cluster.start_process("gateway-0")
+    source.run_command("dd if=/dev/vda of=/dev/null count=1 iflag=direct")
+    migrate_guest(cluster, source, start_guest)
+    source.close()
+    cluster.run_command("volume", "migrate", "disk", "--finish")
+
+    warning = cluster.run_command("volume", "migrate", "disk", "--to", "gateway-0").stderr
+    expect_true("--forget-clients" not in warning, warning)
 
 
 def test_fenced_guest_never_writes_to_a_later_attachment(

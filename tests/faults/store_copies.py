@@ -14,19 +14,23 @@ from support.process_cluster import ProcessCluster
 from support.relay import Relay
 
 ORIGINAL, LAGGING_NODE, THIRD_NODE, COPY = "node-0", "node-1", "node-2", "node-copy"
-COPY_PORT = 7200
+COPY_PORT, UNUSED_PORT = 7200, 7201
 
 
-def start_copy(cluster: ProcessCluster, advertised_address: Optional[str] = None) -> None:
+def start_copy(cluster: ProcessCluster, advertised_address: Optional[str] = None,
+               has_manager: bool = True) -> None:
     address = f"{cluster.host}:{COPY_PORT}"
     shutil.copytree(cluster.directory / ORIGINAL, cluster.directory / "copy")
     cluster.settings[COPY] = {
-        **cluster.settings[ORIGINAL], "name": ORIGINAL, "managers": cluster.manager_addresses,
+        **cluster.settings[ORIGINAL], "name": ORIGINAL,
+        "managers": cluster.manager_addresses if has_manager else f"{cluster.host}:{UNUSED_PORT}",
         "listen": address, "advertise": advertised_address or address,
         "data_directory": cluster.directory / "copy"}
     cluster.start_process(COPY)
-    wait_until(lambda: re.search("joined the cluster|node confirm-move", cluster.read_log(COPY)),
-               "the manager answers the copy")
+    if has_manager:
+        wait_until(
+            lambda: re.search("joined the cluster|node confirm-move", cluster.read_log(COPY)),
+            "the manager answers the copy")
 
 
 class PausedOriginal:
@@ -40,7 +44,7 @@ class PausedOriginal:
     def __init__(self, cluster: ProcessCluster, has_voter_answered_copy: bool = True,
                  first_binary: str = BINARY, lagging_binary: str = BINARY,
                  has_same_address: bool = False, original_binary: str = BINARY,
-                 is_confirmed: bool = False) -> None:
+                 is_confirmed: bool = False, has_copy_a_manager: bool = True) -> None:
         self.cluster = cluster
         daemons = ["manager-0", ORIGINAL, LAGGING_NODE, THIRD_NODE, "gateway-0"]
         cluster.binaries = dict.fromkeys(daemons, first_binary)
@@ -74,7 +78,7 @@ class PausedOriginal:
         if has_same_address:
             relay.target = (cluster.host, COPY_PORT)
             relay.resume_forwarding()
-        start_copy(cluster, relay.address if has_same_address else None)
+        start_copy(cluster, relay.address if has_same_address else None, has_copy_a_manager)
         if is_confirmed:
             cluster.run_command("node", "confirm-move", ORIGINAL)
         if has_voter_answered_copy:

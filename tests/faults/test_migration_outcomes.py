@@ -2,6 +2,8 @@
 
 import pytest
 
+from known_issues.expectations import expect_true, fails_always
+from support.api import ApiClient
 from support.cluster import BINARY, MIB, OLD_BINARY, assert_failure
 from support.process_cluster import ProcessCluster
 
@@ -72,3 +74,22 @@ class TestAlternatingManagers:
         start_manager(cluster, second_binary)
 
         assert_refusal(cluster, "--abort", "must be restarted")
+
+
+@pytest.mark.parametrize("binary", [BINARY, pytest.param(OLD_BINARY, marks=fails_always)],
+                         ids=["current", "previous"])
+def test_fenced_migration_changes_the_attachment_id(unfinalized_cluster: ProcessCluster,
+                                                    binary: str) -> None:
+    cluster = unfinalized_cluster
+    replace_manager(cluster, BINARY)
+    client = ApiClient(cluster.add_api_daemon(), None)
+    cluster.stack.callback(client.channel.close)
+    old_id = client.retry_call("GetVolume", name="disk").attachment_id
+    replace_manager(cluster, binary)
+    migrate_volume(cluster, "--to", "gateway-1")
+    cluster.run_command("gateway", "fence", "gateway-1")
+    replace_manager(cluster, BINARY)
+
+    volume = client.retry_call("GetVolume", name="disk")
+    assert volume.gateway == "gateway-0"
+    expect_true(volume.attachment_id != old_id, f"attachment_id={old_id} repeats")

@@ -47,6 +47,9 @@ class ClusterFixture : public testing::Test {
     manager.start();
   }
 
+  // It applies to each host from its next start.
+  void add_feature(Feature feature) { scenario_.features.insert(feature); }
+
   // `text` is an AdminRequest in Protobuf's text format.
   Result<proto::AdminReply> execute_request(const std::string& text) {
     proto::AdminRequest request;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "sim/cluster/copy_tracker.h"
 #include "sim/scenarios/cluster_fixture.h"
 #include "sim/scenarios/commit_trigger.h"
 #include "simio/expected_failure.h"
@@ -63,6 +64,38 @@ TEST_F(CopyCountTest, MoveToATargetThatStoresNoWritesIsDegraded) {
   ASSERT_EQ(std::ranges::count(get_group().nodes(), target_name), 1);
   ASSERT_TRUE(write_chunk(0, 2));
   world.run_for(3s);
+  EXPECT_EQ(get_status().degraded_group_count(), 1);
+}
+
+// Three nodes, so the group stays degraded.
+class BlockedPortTest : public CopyCountTest {
+ protected:
+  BlockedPortTest() : CopyCountTest(3) {}
+
+  // `run_event` must take less than the detection's timeout.
+  uint64_t count_degraded_groups_at_timeout(const std::function<void()>& run_event) {
+    world.run_for(30s);
+    world.get_network().set_ports_blocked(list_voters()[2]->get_name(), true);
+    const Duration end_time = world.get_elapsed_time() + CopyTracker::kDetectionTimeout;
+    run_event();
+    world.run_for(end_time - world.get_elapsed_time());
+    return get_status().degraded_group_count();
+  }
+};
+
+TEST_F(BlockedPortTest, IsDetectedInTime) {
+  EXPECT_EQ(count_degraded_groups_at_timeout([] {}), 1);
+}
+
+TEST_F(BlockedPortTest, IsDetectedInTimeAcrossALeaderChange) {
+  const uint64_t degraded_count = count_degraded_groups_at_timeout([&] {
+    world.run_for(3700ms);
+    cluster.get_managers()[0]->crash(CrashKind::kKill);
+    world.run_for(1s);
+    cluster.get_managers()[0]->start();
+  });
+  run_expected_failure([&] { EXPECT_EQ(degraded_count, 1); });
+  world.run_for(CopyTracker::kDetectionTimeout);
   EXPECT_EQ(get_status().degraded_group_count(), 1);
 }
 

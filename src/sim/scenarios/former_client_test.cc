@@ -481,7 +481,9 @@ TEST_F(FormerClientTest, TcpClientThatReconnectsReadsAndEndsIsNoUser) {
     volume.reset();
     EXPECT_EQ(execute_request(kDetachRequest).has_value(), does_read);
   }
-  EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
+  const std::string failure = get_failure(kAttachRequest);
+  run_expected_failure([&] { EXPECT_EQ(failure, ""); });
+  EXPECT_THAT(failure, HasSubstr("--forget-clients"));
 }
 
 TEST_F(FormerClientTest, RefusedRequestChangesNoOtherVolume) {

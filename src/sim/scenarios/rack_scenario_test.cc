@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "sim/cluster/simulation_log.h"
 #include "sim/cluster/status_checker.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -11,6 +12,12 @@ namespace {
 // Six nodes in three racks, and the attached volume "v" of one group.
 class RackScenarioTest : public testing::Test {
  protected:
+  explicit RackScenarioTest(FormatVersion cluster_version = kNewestVersion) {
+    manager_.crash(CrashKind::kKill);
+    manager_.install_version(cluster_version);
+    manager_.start();
+  }
+
   void SetUp() override {
     world_.run_for(2s);
     execute_request("create_volumes { names: 'v' size_bytes: 4194304 }");
@@ -37,6 +44,32 @@ class RackScenarioTest : public testing::Test {
       }
     }
   }
+  proto::GroupInfo get_group() {
+    return execute_request("list_volumes { name: 'v' }").volumes(0).groups(0);
+  }
+  NodeHost& find_node(const std::string& name) {
+    return **std::ranges::find(cluster_.get_nodes(), name, &NodeHost::get_name);
+  }
+  std::string find_rack_of_spare() {
+    world_.run_for(2s);
+    return find_node(get_group().spare()).get_rack_label();
+  }
+  void hang_devices_outside(const std::string& rack) {
+    for (const auto& node : cluster_.get_nodes()) {
+      node->get_disk().set_hanging(node->get_rack_label() != rack);
+    }
+  }
+  void restart_voters_without_manager() {
+    const proto::GroupInfo group = get_group();
+    manager_.crash(CrashKind::kKill);
+    for (const std::string& name : group.nodes()) {
+      NodeHost& node = find_node(name);
+      node.crash(CrashKind::kKill);
+      node.start();
+      world_.run_for(5s);
+      ASSERT_TRUE(write_block(1s));
+    }
+  }
 
   SimulatedWorld world_{1};
   SimulationLog log_{world_, spdlog::level::off};
@@ -48,6 +81,7 @@ class RackScenarioTest : public testing::Test {
                      .features = {Feature::kRacks}};
   ViolationLog violations_;
   Cluster cluster_{world_, scenario_, violations_};
+  ManagerHost& manager_ = *cluster_.get_managers().front();
   bool is_acknowledged_ = false;
   std::unique_ptr<Volume> volume_;
 };
@@ -78,19 +112,31 @@ TEST_F(RackScenarioTest, StatusCheckerNoticesAStatusThatHidesAnOutage) {
 }
 
 TEST_F(RackScenarioTest, AcknowledgementNeedsDevicesInTwoRacks) {
-  world_.run_for(2s);
-  const std::string spare =
-      execute_request("list_volumes { name: 'v' }").volumes(0).groups(0).spare();
-  const std::string rack =
-      (*std::ranges::find(cluster_.get_nodes(), spare, &NodeHost::get_name))->get_rack_label();
-  for (const auto& node : cluster_.get_nodes()) {
-    node->get_disk().set_hanging(node->get_rack_label() != rack);
-  }
+  hang_devices_outside(find_rack_of_spare());
   EXPECT_FALSE(write_block(100ms));
   for (const auto& node : cluster_.get_nodes()) {
     node->get_disk().set_hanging(false);
   }
   EXPECT_TRUE(world_.run_until([&] { return is_acknowledged_; }, 1s));
+}
+
+TEST_F(RackScenarioTest, AcknowledgementNeedsTwoRacksAfterARestartWithoutAManager) {
+  const std::string rack = find_rack_of_spare();
+  ASSERT_NO_FATAL_FAILURE(restart_voters_without_manager());
+  hang_devices_outside(rack);
+  EXPECT_FALSE(write_block(100ms));
+}
+
+class UnfinalizedRackTest : public RackScenarioTest {
+ protected:
+  UnfinalizedRackTest() : RackScenarioTest(kPreviousVersion) {}
+};
+
+TEST_F(UnfinalizedRackTest, AcknowledgementNeedsTwoRacksAfterARestartWithoutAManager) {
+  const std::string rack = find_rack_of_spare();
+  ASSERT_NO_FATAL_FAILURE(restart_voters_without_manager());
+  hang_devices_outside(rack);
+  run_expected_failure([&] { EXPECT_FALSE(write_block(100ms)); });
 }
 
 }  // namespace
