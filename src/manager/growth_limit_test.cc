@@ -92,6 +92,19 @@ TEST_F(CloneSpaceTest, ClonesLeaveTheSpaceForTheRebuildOfAHost) {
   EXPECT_EQ(create_clones(8), "");
 }
 
+TEST_F(CloneSpaceTest, RefusedDeletionNamesNoCloneOfAnotherTenant) {
+  start_cluster(3);
+  ASSERT_EQ(get_failure("change_tenant { name: 'a' }"), "");
+  ASSERT_EQ(get_failure("change_tenant { name: 'b' }"), "");
+  ASSERT_EQ(get_failure("create_volumes { names: 'a/image' size_bytes: 1048576 }"), "");
+  ASSERT_EQ(get_failure("create_snapshots { names { volume: 'a/image' snapshot: 's' } }"), "");
+  ASSERT_EQ(get_failure("create_volumes { names: ['a/own', 'b/secret'] "
+                        "origin { volume: 'a/image' snapshot: 's' } }"),
+            "");
+  EXPECT_THAT(get_failure("delete_snapshots { names { volume: 'a/image' snapshot: 's' } }"),
+              testing::EndsWith("clones: 1 outside its tenant, a/own"));
+}
+
 TEST_F(CloneSpaceTest, FailedHostIsNotReservedTwice) {
   create_origin(5);
   kill_node(0);

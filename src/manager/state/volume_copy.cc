@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/tenant_name.h"
 #include "catalog/revert_intent.h"
 #include "group/layout.h"
 #include "group/space_level.h"
@@ -65,6 +66,13 @@ Result<> check_snapshot_is_unreferenced(const ClusterState& state,
         clone.origin().name() == snapshot.name()) {
       clone_names.push_back(clone.name());
     }
+  }
+  // The snapshot's tenant can get this error, and must not learn the names of other volumes.
+  const std::string_view tenant = get_tenant(volume.record.name());
+  if (const size_t foreign_count = std::erase_if(clone_names, [&](const std::string& name) {
+        return !tenant.empty() && get_tenant(name) != tenant;
+      })) {
+    clone_names.insert(clone_names.begin(), fmt::format("{} outside its tenant", foreign_count));
   }
   if (!clone_names.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
