@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import shlex
+import shutil
 import subprocess
 import tomllib
 from pathlib import Path
@@ -110,6 +111,7 @@ class Kubernetes:
         self.stack, self.directory, self.cluster = stack, directory, cluster
         self.programs = Path(kubelet).parent
         self.kubeconfig = write_kubeconfig(directory / "kubeconfig", "127.0.0.1")
+        stack.callback(shutil.rmtree, directory, ignore_errors=True)
         stack.callback(self.print_log_tails)
         self.start_api_server()
         self.start_guest()
@@ -188,7 +190,8 @@ class Kubernetes:
         (self.directory / "containerd.toml").write_text(CONTAINERD_SETTINGS)
         (self.directory / "kubelet.json").write_text(json.dumps(KUBELET_SETTINGS))
         (self.directory / "network.conflist").write_text(json.dumps(NETWORK_SETTINGS))
-        os.symlink(self.programs / "kubelet", self.directory / "kubelet")
+        # The guest hides this machine's /tmp, which can hold the original.
+        shutil.copy(self.programs / "kubelet", self.directory)
         write_kubeconfig(self.directory / "guest-kubeconfig", "192.0.2.2")
         self.guest.run_command("mkdir /run/steadydisk && cp /mnt/network.conflist /etc/cni/net.d")
         self.start_in_guest("containerd", "containerd", "--config=/mnt/containerd.toml")
