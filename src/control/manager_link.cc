@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/backoff.h"
 #include "control/control_frame.h"
@@ -147,12 +148,14 @@ void ManagerLink::select_leader(Endpoint& leader) {
 }
 
 // A saturated loop may not have read the manager's messages yet. A new connection would then take
-// longer than the node timeout, while heartbeats still leave on this one.
+// longer than the node timeout, while heartbeats still leave on this one. An attempt that
+// follows failed ones also lasts longer, or a fleet's handshakes could all time out for ever.
 void ManagerLink::restart_silence_timer(Endpoint& endpoint, int extension_count) {
   const LatencyHistogram& iterations = runtime_.loop.get_stall_detector().get_iteration_latency();
   const Duration busy_time = iterations.get_sum();
   endpoint.timer.start(kSilenceTimeout, [=, this, &endpoint, &iterations] {
-    if (iterations.get_sum() - busy_time > kSaturatedBusyTime &&
+    const bool is_saturated = iterations.get_sum() - busy_time > kSaturatedBusyTime;
+    if ((is_saturated || std::cmp_less(extension_count, endpoint.failure_count)) &&
         extension_count < kMaxExtensionCount) {
       restart_silence_timer(endpoint, extension_count + 1);
     } else {

@@ -88,6 +88,12 @@ TEST_F(ManagerLinkTest, SaturatedClientWaitsLongerForItsLeader) {
   EXPECT_EQ(second_.connection_count, 1);
 }
 
+TEST_F(ManagerLinkTest, ReachesLeaderThatAcceptsSlowerThanTheFirstTimeout) {
+  first_.is_leader = true;
+  world_.get_network().set_host_delay("first", 1200ms);
+  EXPECT_TRUE(world_.run_until([&] { return link_.is_connected(); }, 10s));
+}
+
 TEST_F(ManagerLinkTest, SkipsSilentManagerBeforeItsTimeout) {
   first_.process.set_paused(true);
   second_.is_leader = true;
