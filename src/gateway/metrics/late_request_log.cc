@@ -2,11 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace steadydisk {
 namespace {
 
 constexpr Duration kRecordInterval = 1s;
-constexpr int kMaxRecordsPerHeartbeat = 64;
+// A record costs the manager about 15 us, and in an incident every volume of a fleet has several a
+// second. The rate is one record for each heartbeat and this many late volumes, but at least four.
+constexpr int kVolumesPerRecord = 16;
+constexpr int kMinRecordsPerHeartbeat = 4;
+constexpr int kMaxBurstRecordCount = 64;
 
 }  // namespace
 
@@ -58,12 +64,17 @@ void LateRequestLog::close_records(const std::string& name) {
 
 // The volumes take turns in the order of their names.
 void LateRequestLog::report_records(google::protobuf::RepeatedPtrField<proto::LateWrite>& records) {
-  while (!unreported_names_.empty() && records.size() < kMaxRecordsPerHeartbeat) {
+  const int rate =
+      std::max(kMinRecordsPerHeartbeat, static_cast<int>(volumes_.size()) / kVolumesPerRecord);
+  spent_record_count_ = std::max(0, spent_record_count_ - rate);
+  while (!unreported_names_.empty() &&
+         spent_record_count_ + records.size() < kMaxBurstRecordCount) {
     const auto next = unreported_names_.upper_bound(last_reported_name_);
     last_reported_name_ = next != unreported_names_.end() ? *next : *unreported_names_.begin();
     unreported_names_.erase(last_reported_name_);
     volumes_.at(last_reported_name_).history.report_records(records);
   }
+  spent_record_count_ += records.size();
 }
 
 void LateRequestLog::mark_all_unreported() {

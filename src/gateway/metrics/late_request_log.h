@@ -22,7 +22,7 @@ class LateRequestLog {
   // Returns the request's record if it is the slowest that the record counts, and otherwise null.
   proto::LateWrite* add_request(const CompletedRequest& request, GroupId group_id,
                                 const LatencyCause& cause);
-  // Appends a bounded number of the records that the manager lacks.
+  // Appends the records that the manager lacks, at a bounded rate. Call for each heartbeat.
   void report_records(google::protobuf::RepeatedPtrField<proto::LateWrite>& records);
   // For a new connection to a manager.
   void mark_all_unreported();
@@ -44,6 +44,7 @@ class LateRequestLog {
   std::map<std::string, VolumeLog> volumes_;
   std::set<std::string> unreported_names_;
   std::string last_reported_name_;
+  int spent_record_count_ = 0;  // Reported, and not yet covered by the rate.
 };
 
 }  // namespace steadydisk
