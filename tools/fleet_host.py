@@ -99,6 +99,8 @@ def summarize_status(status: dict[str, Any], previous_counters: dict[tuple[str, 
         "unix_seconds": time.time(),
         **{field: status[field] for field in STATUS_FIELDS},
         "down_nodes": [node["name"] for node in status["nodes"] if node["state"] != "up"],
+        "absent_voter_count": sum(
+            node["replica_count"] for node in status["nodes"] if node["state"] != "up"),
         "slow_node_count": sum(node["is_slow"] for node in status["nodes"]),
         "increases": increases,
     }

@@ -19,6 +19,8 @@ class CatalogWriter {
  public:
   // The leader key takes one operation of each transaction.
   static constexpr size_t kMaxAtomicChanges = KeyValueStore::kMaxTransactionOperations - 1;
+  // Work that can wait starts only below this get_backlog(), so that it leaves etcd to repairs.
+  static constexpr size_t kMaxRoutineBacklog = 3;
 
   // `on_deposed` is called once, when another manager leads or no transaction has committed for
   // `leader_timeout`. It may destroy the writer. No other callback runs after it.

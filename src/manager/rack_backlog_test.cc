@@ -3,12 +3,12 @@
 namespace steadydisk {
 namespace {
 
-// Ten racks of two hosts. As in a cluster of 400 hosts whose etcd is on a slow network, the changes
-// of one rack's groups take seconds to store. All durations are virtual.
+// Ten racks of four hosts. As in a cluster of 400 hosts whose etcd is on a slow network, the
+// changes of one rack's groups take seconds to store. All durations are virtual.
 class RackBacklogTest : public ManagerTest {
  protected:
   static constexpr int kRackCount = 10;
-  static constexpr int kNodeCount = 20;
+  static constexpr int kNodeCount = 40;
 
   void SetUp() override {
     restart_manager();
@@ -22,8 +22,9 @@ class RackBacklogTest : public ManagerTest {
   }
 
   void create_backlog_conditions() {
-    create_volumes(400);
-    etcd_.get_options().latency = {400ms, 400ms};
+    create_volumes(1000);
+    etcd_.get_options().latency = {300ms, 300ms};
+    groups_.is_rebuild_paused = true;
   }
 
   // Returns the stopped voter of each group that had one.
@@ -47,6 +48,26 @@ TEST_F(RackBacklogTest, IdleGroupThatWaitsForTheManagersCommandIsNotUnavailable)
   const proto::ClusterStatus status = get_status();
   EXPECT_EQ(status.degraded_group_count(), group_count);
   EXPECT_EQ(status.unavailable_group_count(), 0);
+}
+
+// Groups are finished in the order in which they were begun, and those of one volume share a
+// record.
+TEST_F(RackBacklogTest, GroupsGetTheirThirdVoterWhileOthersStillWait) {
+  create_backlog_conditions();
+  std::map<GroupId, MemberId> absent_ids = stop_rack();
+  const size_t group_count = absent_ids.size();
+  std::vector<Duration> durations;  // With two voters, ascending.
+  for (Duration duration = 100ms; !absent_ids.empty() && duration < 1min; duration += 100ms) {
+    world_.run_for(100ms);
+    std::erase_if(absent_ids, [&](const auto& entry) {
+      return !contains_member(groups_.states.at(entry.first).head.membership.voters, entry.second);
+    });
+    durations.resize(group_count - absent_ids.size(), duration);
+  }
+  ASSERT_EQ(durations.size(), group_count);
+  // Storing all changes before the first command would take over 6 s.
+  EXPECT_LT(durations[group_count / 10] / 1ms, 4500);
+  EXPECT_LT(durations.back() / 1ms, 10'000);
 }
 
 TEST_F(RackBacklogTest, GroupThatDoesNotAnswerTheManagersCommandIsUnavailable) {

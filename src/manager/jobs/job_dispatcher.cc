@@ -12,7 +12,6 @@ constexpr Duration kAttemptTimeout = 15 * kWorkerHeartbeatInterval;
 // A running worker has reconnected by then, and a killed one's jobs should not wait longer.
 constexpr Duration kReconnectTimeout = 3 * kWorkerHeartbeatInterval;
 constexpr Duration kStepInterval = 100ms;
-constexpr size_t kMaxCatalogBacklog = 3;
 
 }  // namespace
 
@@ -122,7 +121,7 @@ void JobDispatcher::dispatch_jobs(bool selects_queries) {
     return is_silent ? 0 : limit - std::min(limit, used_count);
   };
   while (!workers_.empty() &&
-         context_.leader.state.get_writer().get_backlog() < kMaxCatalogBacklog) {
+         context_.leader.state.get_writer().get_backlog() < CatalogWriter::kMaxRoutineBacklog) {
     auto& idlest = *std::ranges::max_element(workers_, {}, count_free_slots);
     JobEntry* entry =
         count_free_slots(idlest) > 0 ? context_.queue.take_ready_job(selects_queries) : nullptr;

@@ -143,7 +143,10 @@ bool store_spare_report(GroupEntry& group, const proto::ReplicaReport& report) {
 }
 
 void mark_reported_group(ClusterState& state, GroupEntry& group) {
-  state.mark_group_dirty(group, group.record.retired().empty() ? kRoutine : kUrgent);
+  const bool is_requested =
+      group.commits[GroupEntry::kMembership].requested >= group.record.generation();
+  const Urgency urgency = is_requested ? kUrgent : kContinuation;
+  state.mark_group_dirty(group, group.record.retired().empty() ? kRoutine : urgency);
 }
 
 }  // namespace

@@ -25,6 +25,9 @@ constexpr Duration kStepInterval = 2ms;
 constexpr int kMinActionLimit = 32;
 constexpr int kNodesPerAction = 10;
 constexpr int kMaxGroupsPerStep = 4096;
+// In transactions. Every command waits for all earlier changes to be durable, so the groups must
+// wait in the dirty queues instead.
+constexpr size_t kMaxCatalogBacklog = CatalogWriter::kMaxRoutineBacklog + 1;
 // The sweep revisits groups that wait for time to pass, for another host or for space.
 constexpr Duration kSweepInterval = 250ms;
 constexpr int kMaxGroupsPerSweep = 8192;
@@ -142,13 +145,15 @@ void GroupReconciler::run_step() {
   action_count_ = 0;
   const int action_limit =
       std::max(kMinActionLimit, static_cast<int>(state_.get_nodes().size()) / kNodesPerAction);
-  for (int count = 0; count < kMaxGroupsPerStep && action_count_ < action_limit; ++count) {
+  for (int count = 0; count < kMaxGroupsPerStep && action_count_ < action_limit &&
+                      state_.get_writer().get_backlog() < kMaxCatalogBacklog;
+       ++count) {
     GroupEntry* group = state_.take_dirty_group();
     if (group == nullptr) {
       break;
     }
     if (group->is_ready()) {
-      reconcile_group(*group);
+      reconcile_stripe(*group);
     } else {
       reconcile_new_group(*group);
     }
@@ -158,6 +163,24 @@ void GroupReconciler::run_step() {
   }
   if (!state_.get_unsettled_group_ids().empty() && !sweep_timer_.is_pending()) {
     sweep_timer_.start(kSweepInterval, [this] { run_sweep(); });
+  }
+}
+
+// A stripe is one record, so the changes of its other groups cost etcd nothing at this moment.
+void GroupReconciler::reconcile_stripe(GroupEntry& group) {
+  const uint64_t generation = group.record.generation();
+  reconcile_group(group);
+  if (group.record.generation() == generation) {
+    return;
+  }
+  VolumeState& volume = *group.volume;
+  const size_t begin = size_t{group.index} / kGroupsPerStripe * kGroupsPerStripe;
+  for (size_t index = begin;
+       index < std::min<size_t>(begin + kGroupsPerStripe, volume.get_ready_group_count());
+       ++index) {
+    if (index != group.index && volume.groups[index].is_queued[kUrgent]) {
+      reconcile_group(volume.groups[index]);
+    }
   }
 }
 

@@ -33,6 +33,8 @@ class GroupReconciler {
  private:
   void run_step();
   void run_sweep();
+  // Reconciles `group`. If that changes its members, the urgent groups of its stripe follow.
+  void reconcile_stripe(GroupEntry& group);
   void reconcile_new_group(GroupEntry& group);
   // The nodes that a new group must leave and avoid, or none if it waits for no such node.
   std::vector<NodeId> list_stalled_nodes(GroupEntry& group, const GroupHealth& health);

@@ -34,7 +34,8 @@ SpareBalancer::SpareBalancer(const LeaderContext& context, const MembershipPlann
 void SpareBalancer::run_tick() {
   timer_.start(kTickInterval, [this] { run_tick(); });
   if (state_.get_cluster_record().format_version() < kSpareVersion ||
-      detector_.is_gathering_reports() || detector_.is_mass_failure()) {
+      detector_.is_gathering_reports() || detector_.is_mass_failure() ||
+      state_.get_writer().get_backlog() >= CatalogWriter::kMaxRoutineBacklog) {
     return;
   }
   remaining_change_count_ =

@@ -626,7 +626,9 @@ void ClusterState::unindex_group(GroupEntry& group) {
 }
 
 void ClusterState::save_stripe(const VolumeState& volume, uint32_t stripe_index) {
-  proto::StripeRecord stripe = make_empty_stripe(volume, stripe_index);
+  google::protobuf::Arena arena;  // The copy consists of dozens of small objects.
+  auto& stripe = *google::protobuf::Arena::CreateMessage<proto::StripeRecord>(&arena);
+  stripe = make_empty_stripe(volume, stripe_index);
   const size_t begin = size_t{stripe_index} * kGroupsPerStripe;
   for (size_t index = begin; index < std::min(begin + kGroupsPerStripe, volume.groups.size());
        ++index) {
@@ -637,9 +639,10 @@ void ClusterState::save_stripe(const VolumeState& volume, uint32_t stripe_index)
 
 // A queued group is always unsettled.
 void ClusterState::mark_group_dirty(GroupEntry& group, Urgency urgency) {
-  if (group.is_queued[kUrgent] || std::exchange(group.is_queued[urgency], true)) {
+  if (std::ranges::count(std::span(group.is_queued).first(urgency + 1), true) > 0) {
     return;
   }
+  group.is_queued[urgency] = true;
   if (std::exchange(group.is_settled, false)) {
     unsettled_group_ids_.insert(group.record.id());
   }
@@ -691,7 +694,7 @@ void ClusterState::clear_reports(NodeState& node) {
 }
 
 GroupEntry* ClusterState::take_dirty_group() {
-  for (const Urgency urgency : {kUrgent, kRoutine}) {
+  for (const Urgency urgency : {kContinuation, kUrgent, kRoutine}) {
     for (std::deque<GroupId>& queue = dirty_group_ids_[urgency]; !queue.empty();) {
       if (prefetched_count_ == 0) {
         std::array<GroupId, kPrefetchCount> ids{};
@@ -720,12 +723,11 @@ void ClusterState::sort_dirty_groups() {
 }
 
 bool ClusterState::has_dirty_groups() const {
-  return !dirty_group_ids_[kUrgent].empty() || !dirty_group_ids_[kRoutine].empty();
+  return !std::ranges::all_of(dirty_group_ids_, [](const auto& queue) { return queue.empty(); });
 }
 
 void ClusterState::mark_group_settled(GroupEntry& group) {
-  if (!group.is_queued[kUrgent] && !group.is_queued[kRoutine] &&
-      !std::exchange(group.is_settled, true)) {
+  if (std::ranges::count(group.is_queued, true) == 0 && !std::exchange(group.is_settled, true)) {
     unsettled_group_ids_.erase(group.record.id());
   }
 }

@@ -17,7 +17,8 @@
 
 namespace steadydisk {
 
-enum Urgency : uint8_t { kUrgent, kRoutine };
+// kContinuation is for a change of voters that has begun, and so precedes those that have not.
+enum Urgency : uint8_t { kContinuation, kUrgent, kRoutine };
 
 // The catalog in memory, with its indexes and dirty sets. A change applies here at once and
 // becomes durable later, so whatever is derived from it leaves the process only through
@@ -200,7 +201,7 @@ class ClusterState {
   std::map<std::string, VolumeState*> volumes_by_name_;
   std::map<std::string, std::vector<VolumeState*>> consistency_groups_;
   absl::flat_hash_map<GroupId, GroupEntry*> groups_;
-  std::array<std::deque<GroupId>, 2> dirty_group_ids_;  // By Urgency.
+  std::array<std::deque<GroupId>, 3> dirty_group_ids_;  // By Urgency.
   size_t prefetched_count_ = 0;  // Of the groups that take_dirty_group() returns next.
   absl::btree_set<GroupId> unsettled_group_ids_;
   std::deque<proto::DeletionRecord> deletions_;  // Ascending by sequence.

@@ -57,7 +57,6 @@ constexpr Duration kMaxStartInterval = 100ms;
 // A deletion of snapshots is this much slower while another request has tasks to start.
 constexpr int kDeletionSlowdown = 8;
 constexpr Duration kMaxStartBurst = 50ms;
-constexpr size_t kMaxCatalogBacklog = 3;
 // Polling slows down while nothing ends.
 constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kPollIntervalPerTask = 10us;  // Keeps polling a small share of the CPU.
@@ -381,7 +380,7 @@ void AdminService::advance_operation(Operation& operation, int slowdown) {
          next_start_time <= now &&
          operation.running.size() <
              std::max(kMinTaskWindow, kWindowTasksPerNode * context_.state.get_nodes().size()) &&
-         context_.state.get_writer().get_backlog() < kMaxCatalogBacklog) {
+         context_.state.get_writer().get_backlog() < CatalogWriter::kMaxRoutineBacklog) {
     const size_t task_index = operation.started_count++;
     const AdminTask* task = operation.tasks[task_index].get();
     if (task == nullptr) {
