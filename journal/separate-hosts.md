@@ -13,6 +13,9 @@ Each was written before its cluster started.
 3. **Do 400 hosts with 12,000 disks carry 2 million verified IOPS through a storm, with a write p99 under 1.5 times idle and no
    live node declared down? Do they keep every acknowledged write through the loss of a rack and of all power?** The 64 hosts
    carried their share. They cannot show the cost of 400 peers, or one manager with 96,000 real groups.
+4. **Does the reordered repair give a lost rack's groups their third voter sooner, and what occupies the manager's thread?** On one machine etcd
+   has no network and no write is late. 64 hosts with 12,000 disks give the manager its full catalog. They also repeat question 2 with the released dispatcher.
+5. **Are the stalls of question 3 gone in the release, at 400 hosts?** They needed a starved host among hundreds, and a manager with 800 sessions.
 
 The answers: 23 MB/s for each survivor. 5,000 IOPS, limited by the network tunnel, and goodput holds. **No: 1 million IOPS held,
 and 1.6 million was the most completed.** The storm met its ratio at 540,000, and no byte was wrong.
