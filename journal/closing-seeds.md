@@ -8,3 +8,11 @@ Seeds from 41000000 were new. Four of the first 25,000 failed at b27e0c05, and n
 | 41016672 | Decision | An eviction waited 3.5 s for the other voters. A deletion freed the space meanwhile, but the copy was evicted, and rebuilt on the same node. | Fixed: the eviction is abandoned. `EvictionTest.IsAbandonedOnceTheNodeHasSpace` failed first. |
 | 41021875 | Status | A port was blocked 3.7 s before all managers stopped. The next leader needs 3 s of its own reports for that verdict, so the detection took longer than the checker's 8 s. | A known issue, by reading. The checker is unchanged. |
 | 41024360 | Decision | A working voter lost its vote to a member behind a blocked port. | The seed passes after [that fix](bug-unverified-move-target.md). It was not traced separately. |
+
+Nine of the next 26,000, from 42000000, failed at cb180deb. Again none lost data or returned a wrong byte.
+
+| Seeds | Checker | Cause | Outcome |
+| --- | --- | --- | --- |
+| 42019660, 42021035, 42023656, 42024301 | Decision | The manager deleted a replaced copy once the new voter was complete. In the three traced seeds, that voter then lost its disk or got a new gap within 7 ms, between two of the checker's samples. | The checker was wrong. It now samples a filling node every 0.5 ms instead of every 20 ms, at no measurable cost, and all four pass. |
+| 42005801, 42007330 | Status | As 41021875: the leader changed twice within the detection of a blocked port. | The known issue. Trusting the observers' first reports would close it, but would give false verdicts whenever a partition heals together with a leader change. |
+| 42006810, 42009837, 42017275 | Space | With three nodes, a hung device's copies cannot be replaced, and its 256 KiB of metadata filled within 7 to 25 s of continuous administration. | The known issue of `UnreplacedHungDeviceTest`. |

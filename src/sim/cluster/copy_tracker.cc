@@ -14,6 +14,8 @@ namespace steadydisk::sim {
 namespace {
 
 constexpr Duration kUpdateInterval = 20ms;
+// A new voter can be complete for under a millisecond, before a new gap or the loss of its disk.
+constexpr Duration kFillSampleInterval = 500us;
 
 template <typename Record>
 std::vector<Record> read_records(const SimulatedEtcd& etcd, std::string_view kind) {
@@ -42,6 +44,29 @@ void CopyTracker::run_update() {
   update_copies();
   if (on_update_) {
     on_update_();
+    schedule_fill_samples();
+  }
+}
+
+void CopyTracker::schedule_fill_samples() {
+  std::set<size_t> filling_indexes;
+  for (const auto& [id, group] : groups_) {
+    for (const proto::MemberRecord& voter : group.record.voters()) {
+      const auto copy = group.copies.find(voter.id());
+      if (!group.record.retired().empty() && node_indexes_.contains(voter.node_id()) &&
+          (copy == group.copies.end() || copy->second.last_gapless_time == Duration::min())) {
+        filling_indexes.insert(node_indexes_.at(voter.node_id()));
+      }
+    }
+  }
+  for (const size_t index : filling_indexes) {
+    for (Duration delay = kFillSampleInterval; delay < kUpdateInterval;
+         delay += kFillSampleInterval) {
+      cluster_.get_world().schedule_event(delay, lifetime_.bind([this, index] {
+        time_ = cluster_.get_world().get_elapsed_time();
+        read_node(index);
+      }));
+    }
   }
 }
 

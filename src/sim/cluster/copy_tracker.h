@@ -56,6 +56,8 @@ class CopyTracker {
   };
 
   void run_update();
+  // Until the next update, reads the nodes more often whose new voters have not been complete yet.
+  void schedule_fill_samples();
   void read_catalog();
   void read_node(size_t node_index);
   // A fill can end between the last update and the crash of its node.
