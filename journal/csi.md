@@ -42,6 +42,7 @@ reads and no error. 40 devices, more than the 16 that the module creates, all ac
 | Under `snapshot schedule --all`, no volume could ever be deleted. | The scheduled snapshots go with the volume, unless one is protected. | Yes |
 | Staging and publishing succeeded for the device of an ended attachment. | Both ask the gateway for the export. | Yes |
 | A read-only request formatted a blank volume. | It fails. | Yes |
+| With two live controllers, overlapping clones of a volume collided on their snapshot, and one got a final error although the volume was created. | Such a conflict is `ABORTED`, and the loser deletes its snapshot. | Yes |
 | `blkid` reports "no signature" after a read error, and some formats begin with zeros. | The plugin reads the first MiB itself. | No test |
 | A disconnection dropped dirty pages while another process had the device open. | The plugin writes them first. | No test |
 

@@ -149,7 +149,21 @@ CallResult<> Provisioner::create_volume(const grpc::ServerContext& context,
         return wait_for_copy(context, info.name()).and_then([&] {
           return delete_snapshot(get_clone_snapshot_id(request));
         });
-      });
+      })
+      .map_error([&](const grpc::Status& error) { return classify_failure(request, error); });
+}
+
+// An abandoned call of another controller takes and deletes the same snapshot. That call may create
+// the volume, so the orchestrator must not get a final error.
+grpc::Status Provisioner::classify_failure(const spec::CreateVolumeRequest& request,
+                                           const grpc::Status& error) {
+  const spec::VolumeContentSource& source = request.volume_content_source();
+  const bool is_conflict =
+      source.has_volume() &&
+      (error.error_code() == grpc::FAILED_PRECONDITION ||
+       (error.error_code() == grpc::NOT_FOUND &&
+        !has_code(get_visible_volume(source.volume().volume_id()), grpc::NOT_FOUND)));
+  return is_conflict ? grpc::Status(grpc::ABORTED, error.error_message()) : error;
 }
 
 CallResult<Provisioner::NameLookup> Provisioner::look_up_name(const std::string& name) {
@@ -236,14 +250,16 @@ CallResult<proto::VolumeInfo> Provisioner::add_volume(const spec::CreateVolumeRe
             return cluster_.send_request(std::move(creation));
           })
           .map([](const proto::AdminReply& reply) { return reply.volumes(0); });
-  // The request of an interrupted call has arrived since the lookup.
-  if (has_code(volume, grpc::ALREADY_EXISTS)) {
-    return make_call_error(grpc::ABORTED, "an earlier call has created volume '{}' meanwhile", id);
-  }
   // After a final error the orchestrator does not call again.
   if (!volume && !has_code(volume, grpc::UNAVAILABLE) &&
       request.volume_content_source().has_volume()) {
-    return delete_snapshot(get_clone_snapshot_id(request)).and_then([&] { return volume; });
+    if (const CallResult<> deleted = delete_snapshot(get_clone_snapshot_id(request)); !deleted) {
+      return tl::unexpected(deleted.error());
+    }
+  }
+  // The request of an interrupted call has arrived since the lookup.
+  if (has_code(volume, grpc::ALREADY_EXISTS)) {
+    return make_call_error(grpc::ABORTED, "an earlier call has created volume '{}' meanwhile", id);
   }
   return volume;
 }

@@ -49,6 +49,8 @@ class Provisioner {
                                                const proto::VolumeInfo& volume);
   CallResult<std::optional<proto::SnapshotInfo>> prepare_source(
       const spec::CreateVolumeRequest& request);
+  grpc::Status classify_failure(const spec::CreateVolumeRequest& request,
+                                const grpc::Status& error);
   CallResult<> wait_for_copy(const grpc::ServerContext& context, const std::string& id);
   CallResult<proto::SnapshotInfo> take_snapshot(const std::string& id);
   // Deletes the volume with its scheduled snapshots, or hides it while it has snapshots of this

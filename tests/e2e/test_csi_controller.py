@@ -446,6 +446,25 @@ def test_calls_are_repeated_through_kills_of_the_plugin(secure, tenant, plugin):
     assert list_cluster_volumes(secure.cluster, tenant) == []
 
 
+def test_two_controllers_clone_the_same_volume(secure, tenant, plugin):
+    """A former leader's abandoned call overlaps with its repetition."""
+    source = plugin.create_volume("source")
+    with run_controller(plugin.environment["STEADYDISK_CONFIG"]) as other:
+        assert other.get_code("Probe") == "OK"
+        for index in range(10):
+            creation = dict(name=f"clone-{index}", volume_capabilities=[BLOCK],
+                            **from_volume(source))
+            calls = [plugin.start_call("CreateVolume", **creation)]
+            time.sleep(index * 0.002)
+            calls.append(other.start_call("CreateVolume", **creation))
+            for call in calls:
+                assert call.code().name in ("OK", "ABORTED", "UNAVAILABLE"), call.details()
+            if all(call.exception() for call in calls):
+                plugin.call_method("CreateVolume", **creation)
+    assert len(list_cluster_volumes(secure.cluster, tenant)) == 11
+    assert secure.cluster.query_json("snapshot", "list", source) == []
+
+
 def test_bad_settings_are_named(secure, tmp_path):
     endpoint = f"unix://{tmp_path}/missing/csi.sock"
     managers = ["--managers", secure.manager_address, "--tls-directory"]
