@@ -60,6 +60,19 @@ TEST_F(SpareTest, ThreeHostsHaveNoneAndAFourthGetsThemAtABoundedRate) {
   EXPECT_TRUE(wait_for_all_spares());
 }
 
+TEST_F(SpareTest, NodeThatIsDownLosesItsSparesBeforeOneThatWorks) {
+  start_cluster(8);
+  create_volumes(300);
+  const auto get_host_index = [&](int node_index) {  // Nodes are listed by id.
+    return get_status().nodes(node_index).name().back() - '0';
+  };
+  ASSERT_EQ(change_node(get_host_index(0), "DRAIN"), "");
+  kill_node(get_host_index(7));
+  world_.run_for(4s);
+  EXPECT_EQ(get_status().nodes(7).spare_count(), 0);
+  EXPECT_GT(get_status().nodes(0).spare_count(), 0);
+}
+
 TEST_F(SpareTest, NewGroupsStartWithOneAndDeletionRemovesIt) {
   start_cluster(5);
   create_volumes(1);

@@ -45,8 +45,14 @@ void SpareBalancer::run_tick() {
     if (can_accept_spare(node) && is_stable(node)) {
       min_spare_count_ = std::min(min_spare_count_, node.spare_count);
     }
-    if (node.spare_count > 0 && remaining_change_count_ > 0 && must_vacate(node)) {
-      vacate_node(node);
+  }
+  // A slow or leaving node still stores entries, so its spares are less urgent.
+  for (const bool is_working : {false, true}) {
+    for (const NodeState& node : state_.get_nodes()) {
+      if (node.is_working() == is_working && node.spare_count > 0 && remaining_change_count_ > 0 &&
+          must_vacate(node)) {
+        vacate_node(node);
+      }
     }
   }
   remaining_check_count_ = kChecksPerSweepStep;
