@@ -128,6 +128,39 @@ no headroom on such VMs. `steadydisk_cost_benchmark` gives about 160 us on a bus
 - After the power cut, the cluster was `ok` 14 s after the daemons' start, and all 12,000 disks had been read after 20 s.
 - **No byte was wrong:** in any read under load, in those 201 GB, or in the 201 GB of all snapshots. Their bounds are 82 s apart, so 20 more snapshots of busy disks were taken singly in the storm. They were right too.
 
+## 4. 64 hosts: a rack's third voters
+
+After a rack's loss the manager changed the records of all its groups at once. A command leaves only when every earlier change is durable, so the first
+group waited for the last one's record. Meanwhile each had two voters, and stalled with either.
+
+| Change | Gain |
+| --- | --- |
+| The reconciler pauses at four pending transactions, finishes begun changes first, and changes the groups of one record together | In the simulator, with 2,400 groups and a slow etcd, the first tenth, the median and the last got their voter after 3.7, 6.1 and 7.3 s instead of 6.7, 7.9 and 9.1. The parts were not measured singly. |
+| A gateway reports late requests at a bounded rate | 30 late volumes send at most 5 records in a heartbeat instead of 30. The manager's CPU below shows no gain. |
+| A connection attempt to a manager lasts up to 3 s after failed ones | A leader that needs over 1 s to accept is reached at all. |
+
+The hosts had 12,032 disks with 2 MiB used, at 1,350 IOPS on each of 58 hosts. The lowest round trip was 0.8 ms, and the smoothed one 6.6. The other six hosts lost power for 20 s, six times.
+Managers of `cb180deb` and of this change alternated, with the same nodes and gateways. The rack held fewer voters each time, since some substitutes completed and stayed.
+
+| Outage | 1, old | 2, new | 3, old | 4, new | 5, old | 6, new |
+| --- | --- | --- | --- | --- | --- | --- |
+| Groups | 26,592 | 22,124 | 18,907 | 18,705 | 16,713 | 15,441 |
+| Still with two voters, percent | 96 | 62 | 99 | 58 | 95 | 42 |
+| At, s | 3.3 | 2.5 | 2.4 | 2.3 | 2.4 | 2.6 |
+| Longest interval between two answers to `status`, s | 3.7 | 0.9 | 2.9 | 0.9 | 1.5 | 0.9 |
+| Write p99 before, ms | 63 | 37 | 35 | 25 | 41 | 38 |
+| In the outage, ms | 65 | 31 | 36 | 35 | 38 | 39 |
+| Longest write in the outage or the return, ms | 1,080 | 246 | 373 | 445 | 254 | 362 |
+| The leader's cores before, and in the outage | 0.40, 0.66 | 0.36, 0.55 | 0.30, 0.54 | 0.25, 0.50 | 0.20, 0.51 | 0.27, 0.45 |
+
+**The first groups get their voter sooner, and the rest follow at 5,000 a second.** Whether the last does is unknown: the script truncated the later samples of that count. By the catalog's records,
+the new manager ended after 5.7, 4.7 and 4.2 s, and the old one, whose commands came later still, after 8.2, 5.3 and 3.2. The guests' latency shows no difference at this size.
+
+The leader's profile is flat. Under load, wake-ups take 17% and allocation 6%, and in the outage no function of ours exceeds 3.3%. It includes a `status` every 0.7 s.
+
+The run found one fault. A slow node with a lower id was vacated first, so 3,658 groups kept a dead spare for 12 s longer. Nodes that do not work now come first.
+No read was wrong, and all disks were right after a power cut.
+
 ## Open
 
 - **The longest writes** are backlogs of the busiest disk of a host that lost 1.7 to 3 cores: one host in the storm, and four in the rack's outage. That gateway lacked the factor.
