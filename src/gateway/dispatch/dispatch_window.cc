@@ -16,13 +16,15 @@ using Seconds = std::chrono::duration<double>;
 // In cost per second. It bounds the pause after a piece to 18 ms.
 constexpr double kMinRate = 4e6;
 constexpr size_t kPieceCost = get_transfer_cost(kMaxPieceBytes);
-// A flow loses its base load while over a third of its requests wait. So the backlog of a pause
-// must hold over two seconds of its traffic to make it an excess flow.
+// A flow is backlogged while over a third of its recent requests have waited. The backlog of a
+// pause must hold over two seconds of its traffic for that.
 constexpr double kWaitingRequestWeight = -2;
 // The window allows twice the base load, so that a backlog drains, in requests of 8 KiB.
 constexpr double kBaseRequestCost = 2 * get_transfer_cost(8 << 10);
-// Per second. A flow that has filled an idle cluster must yield to those that start later.
-constexpr double kMaxBaseRequestRate = 5000;
+// Bounds the queue if the cluster cannot serve even the base loads.
+constexpr double kMaxBaseSeconds = 0.5;
+// Of Sample::overload_ratio: the gateway keeps half as much queued as its SharedWindow may.
+constexpr double kMaxUncongestedRatio = 0.25;
 
 }  // namespace
 
@@ -41,13 +43,20 @@ Instant DispatchWindow::get_start_time(size_t cost) const {
 
 void DispatchWindow::record_arrival(size_t cost, bool has_backlog, Instant now) {
   const bool is_waiting = has_backlog || in_flight_cost_ + cost > get_limit();
-  base_request_rate_.add_amount(is_waiting ? kWaitingRequestWeight : 1, now);
+  wait_balance_.add_amount(is_waiting ? kWaitingRequestWeight : 1, now);
+  base_load_.record_request(is_waiting, sample_.overload_ratio > kMaxUncongestedRatio, now);
+}
+
+bool DispatchWindow::is_excess(Instant now) const {
+  return wait_balance_.is_negative() &&
+         cost_rate_.get_rate(now) >= kBaseRequestCost * base_load_.get_rate();
 }
 
 // On a long path, a whole window sent at once would queue behind itself.
 void DispatchWindow::add_piece(size_t cost, Instant now) {
   in_flight_cost_ += cost;
   dispatched_cost_ = in_flight_cost_;
+  cost_rate_.add_amount(static_cast<double>(cost), now);
   probe_piece_count_ -= probe_piece_count_ > 0 ? 1 : 0;
   paced_time_ = std::max(paced_time_, now - sample_.tolerated_delay) +
                 std::chrono::duration_cast<Duration>(sample_.base_latency *
@@ -79,21 +88,21 @@ void DispatchWindow::record_sample(const Sample& sample, Instant now) {
   sample_ = sample;
   sample_.latency = std::max<Duration>(sample.latency, 1us);
   if (probe_piece_count_ == 0) {
-    adapt_limit(sample_, interval);
+    adapt_limit(sample_, interval, now);
   }
-  limit_ = std::max(limit_, compute_min_limit(now));
+  limit_ = std::max(limit_, compute_min_limit());
 }
 
-double DispatchWindow::compute_min_limit(Instant now) const {
+double DispatchWindow::compute_min_limit() const {
   const double seconds = Seconds(sample_.latency).count();
-  const double base_rate =
-      kBaseRequestCost * std::min(base_request_rate_.get_rate(now), kMaxBaseRequestRate);
+  const double base_cost =
+      kBaseRequestCost * base_load_.get_rate() * std::min(seconds, kMaxBaseSeconds);
   // Under overload, several small pieces must stay in flight to share packets and journal writes.
   return std::max(std::min<double>(kMinRate * seconds, kPieceCost),
-                  std::min<double>(base_rate * seconds, kBurstLimit));
+                  std::min<double>(base_cost, kMaxLimit));
 }
 
-void DispatchWindow::adapt_limit(const Sample& sample, Duration interval) {
+void DispatchWindow::adapt_limit(const Sample& sample, Duration interval, Instant now) {
   // Limited flows share one queue, so that the delay does not grow with their number. Small
   // requests yield less, or a busy database would get no more than each of a hundred copies.
   const double divisor = std::clamp(sample.flow_count, 1.0, sample.get_relative_size());
@@ -101,7 +110,7 @@ void DispatchWindow::adapt_limit(const Sample& sample, Duration interval) {
   const double group_factor =
       kGroupsPerStripe / std::max(sample.get_relative_size(), sample.flow_count);
   const double share = queued_cost_ *
-                       std::max(is_excess() ? 1 : group_factor, sample.get_path_factor()) /
+                       std::max(is_excess(now) ? 1 : group_factor, sample.get_path_factor()) /
                        std::max(divisor, sample.overload_ratio);
 
   // The limit at most halves in one round, which keeps the feedback stable. It follows small

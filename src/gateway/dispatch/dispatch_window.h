@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "client/recent_rate.h"
+#include "gateway/dispatch/base_load.h"
 
 namespace steadydisk {
 
@@ -27,8 +28,8 @@ inline constexpr size_t kQueuedWriteCost = 2 * kQueuedReadCost;
 // So flows that meet the same delay get the same rate at any round trip, and a flow below that rate
 // keeps a limit for bursts. See journal/dispatcher.md.
 //
-// The rate that a flow has lately sent without waiting is its base load, which no delay throttles.
-// A flow without one is an excess flow. See journal/base-load.md.
+// No delay throttles a flow below twice its BaseLoad. One that gets more and is still backlogged is
+// an excess flow. See journal/base-load.md.
 class DispatchWindow {
  public:
   // A flow below its rate can have this much in flight, which covers a large log write.
@@ -69,9 +70,12 @@ class DispatchWindow {
   // leaves a pause after each piece.
   Instant get_start_time(size_t cost) const;
   bool is_empty() const { return in_flight_cost_ == 0; }
-  bool is_excess() const { return base_request_rate_.is_negative(); }
+  bool is_excess(Instant now) const;
   size_t get_limit() const { return static_cast<size_t>(limit_); }
-  void set_limit(size_t limit) { limit_ = static_cast<double>(limit); }
+  // It keeps the minimum for the base load.
+  void set_limit(size_t limit) {
+    limit_ = std::max(static_cast<double>(limit), compute_min_limit());
+  }
   // `cost` is that of the whole request. It waits if it has a backlog ahead, or exceeds the limit.
   void record_arrival(size_t cost, bool has_backlog, Instant now);
   void add_piece(size_t cost, Instant now);
@@ -80,16 +84,17 @@ class DispatchWindow {
   void remove_piece(size_t cost);
 
  private:
-  double compute_min_limit(Instant now) const;
+  double compute_min_limit() const;
   void schedule_probe(Instant now);
-  void adapt_limit(const Sample& sample, Duration interval);
+  void adapt_limit(const Sample& sample, Duration interval, Instant now);
 
   double queued_cost_;
   double limit_;
   size_t in_flight_cost_ = 0;
-  size_t dispatched_cost_ = 0;  // In flight at the last dispatch: a drain must not cut the limit.
-  // Much slower than the limit, which therefore throttles a new flow before it has a base load.
-  RecentRate base_request_rate_{5s};
+  size_t dispatched_cost_ = 0;   // In flight at the last dispatch: a drain must not cut the limit.
+  RecentRate wait_balance_{5s};  // Negative while over a third of the requests wait.
+  RecentRate cost_rate_;         // Of the pieces that start.
+  BaseLoad base_load_;
   Instant sample_time_;
   Sample sample_;  // The latest.
   Instant probe_time_;

@@ -341,10 +341,10 @@ bool RequestQueue::try_start_batch(Flow& flow, size_t cost) {
 }
 
 void RequestQueue::fill_window(Flow& flow) {
-  // The nodes pace background reads.
-  const bool is_excess = flow.window.is_excess() && &flow != &flows_[kBackgroundFlow];
   while (is_serving_ && !flow.waiting.empty()) {
-    flow.member.set_excess_backlog(is_excess);
+    // The nodes pace background reads.
+    flow.member.set_excess_backlog(&flow != &flows_[kBackgroundFlow] &&
+                                   flow.window.is_excess(context_.pool.get_time()));
     if (flow.member.is_waiting()) {
       return;
     }

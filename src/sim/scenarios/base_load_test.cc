@@ -2,6 +2,7 @@
 
 #include "base/histogram.h"
 #include "sim/scenarios/cluster_fixture.h"
+#include "sim/scenarios/gray_fixture.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -53,6 +54,13 @@ class BaseLoadTest : public ClusterFixture, public testing::WithParamInterface<E
       for (uint32_t index = 0; index < GetParam().queue_depth; ++index) {
         start_excess_request(client);
       }
+    }
+  }
+
+  // As a guest does after its host was paused for `duration`.
+  void start_base_backlog(Duration duration) {
+    for (int64_t index = 0; index < duration * kBaseIops / 1s; ++index) {
+      start_request(*quiet_volume_, 8 << 10, [] {});
     }
   }
 
@@ -133,6 +141,46 @@ TEST_P(BaseLoadTest, QuietVolumesKeepTheirRateAndLatencyUnderOverload) {
 INSTANTIATE_TEST_SUITE_P(Traffic, BaseLoadTest,
                          testing::Values(ExcessTraffic{8 << 10, 256}, ExcessTraffic{8 << 10, 16},
                                          ExcessTraffic{256 << 10, 4}));
+
+using BaseBacklogTest = BaseLoadTest;
+
+TEST_P(BaseBacklogTest, QuietVolumeDrainsItsBacklogUnderOverload) {
+  ASSERT_NO_FATAL_FAILURE(attach_volumes());
+  run_base_load(5s);
+  start_excess_load();
+  run_base_load(500ms);
+  start_base_backlog(1500ms);
+  run_base_load(7s);
+  const Measurement measurement = run_base_load(500ms);
+  EXPECT_NEAR(measurement.base_count, kBaseIops, 20);
+  EXPECT_LT(measurement.base_p99, kLateWriteLatency);
+}
+
+INSTANTIATE_TEST_SUITE_P(Traffic, BaseBacklogTest, testing::Values(ExcessTraffic{8 << 10, 256}));
+
+// As on a host that is short of CPU time, the delay does not depend on what the gateway sends.
+class DelayedGatewayTest : public GrayFixture {
+ protected:
+  static constexpr Duration kMaxDelay = 400ms;
+
+  void vary_delay() {
+    world.get_network().set_host_delay("gateway0",
+                                       world.get_random("delay").draw_duration(0ms, kMaxDelay));
+    world.schedule_event(20ms, lifetime_.bind([this] { vary_delay(); }));
+  }
+
+ private:
+  Lifetime lifetime_;
+};
+
+TEST_F(DelayedGatewayTest, BaseLoadHasNoGrowingBacklog) {
+  world.get_network().get_options().latency = {650us, 4ms};
+  run_load(8s);
+  vary_delay();
+  const Latencies latencies = run_load(20s);
+  EXPECT_LT(latencies.writes.get_quantile(1) / 1ms, 10 * kMaxDelay / 1ms);
+  EXPECT_LT(latencies.reads.get_quantile(1) / 1ms, 10 * kMaxDelay / 1ms);
+}
 
 }  // namespace
 }  // namespace steadydisk::sim
