@@ -8,6 +8,9 @@ namespace {
 // A piece leaves the window after this many mean latencies, so that a stalled group blocks only its
 // own volume.
 constexpr int kExpiryRatio = 4;
+// Small requests share packets and journal writes only while they queue, and without that a node
+// serves a third fewer. A longer delay takes the base load's p99 above a database's write timeout.
+constexpr Duration kBatchingDelay = 1500us;
 
 }  // namespace
 
@@ -46,6 +49,8 @@ void SharedWindow::Reservation::record_sample(DispatchWindow::Sample sample, Ins
   Duration& mean_latency = window_.mean_latency_;
   mean_latency += (std::min(sample.latency, kExpiryRatio * mean_latency) - mean_latency) / 32;
   if (id_ >= window_.first_piece_id_) {
+    sample.tolerated_delay +=
+        std::chrono::duration_cast<Duration>(kBatchingDelay / sample.get_relative_size());
     sample.has_backlog = !window_.waiting_members_.empty();
     sample.flow_count = kFlowCount;
     sample.overload_ratio = 1;

@@ -13,13 +13,13 @@
 namespace steadydisk {
 
 // The window in which a gateway's excess flows take turns while there are many of them. It keeps as
-// much queued as kFlowCount read flows would, so the delay of the base load does not grow with
-// their number. See journal/base-load.md.
+// much queued as kFlowCount read flows would, beyond a fixed delay that batches small requests. So
+// the delay of the base load does not grow with their number. See journal/base-load.md.
 class SharedWindow {
  public:
   static constexpr size_t kFlowCount = 8;
-  // Of one turn: eight requests of 8 KiB, which have the data of one piece.
-  static constexpr size_t kMaxBatchCost = 2 * kMaxPieceBytes;
+  // Of one turn.
+  static constexpr size_t kMaxBatchCost = 16 * get_transfer_cost(8 << 10);
 
   // One flow. It must not outlive the window.
   class Member {

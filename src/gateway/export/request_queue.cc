@@ -194,7 +194,7 @@ void RequestQueue::admit_request(std::list<Request>::iterator request, Instant n
     const size_t cost = get_transfer_cost(request->get_data_bytes());
     // A copy's requests all collect in its slower flow. The other one is no base load either.
     const bool follows_excess =
-        cost > SharedWindow::kMaxBatchCost && *index != kAppendFlow &&
+        cost > 2 * kMaxPieceBytes && *index != kAppendFlow &&
         std::ranges::any_of(flows_, &SharedWindow::Member::needs_turn, &Flow::member);
     flow.window.record_arrival(cost, !flow.waiting.empty() || follows_excess, now);
     enqueue_request(request, flow);
