@@ -34,7 +34,7 @@ CommitStream::CommitStream(NodePool& pool, GroupId group_id, std::vector<Member>
       minimum_timeout_(commit_timeout),
       timeout_(commit_timeout) {}
 
-void CommitStream::submit(Operation operation, Completion on_done) {
+void CommitStream::submit(Operation operation, Completion on_done, bool is_deferrable) {
   const auto* mutation = std::get_if<Mutation>(&operation);
   const auto* previous = operations_.empty() ? nullptr : operations_.back().get_mutation();
   // A reply acknowledges all lower sequence numbers, so a gap would acknowledge an unsent write.
@@ -42,7 +42,7 @@ void CommitStream::submit(Operation operation, Completion on_done) {
       mutation == nullptr || previous == nullptr || mutation->sequence == previous->sequence + 1,
       "group_id={} sequence={} previous_sequence={}", group_id_, mutation->sequence,
       previous->sequence);
-  operations_.push_back({std::move(operation), std::move(on_done)});
+  operations_.push_back({std::move(operation), std::move(on_done), is_deferrable});
   if (operations_.size() == 1) {
     leave_slow_primary();
     start_attempt();
@@ -102,11 +102,13 @@ void CommitStream::send_operations() {
          (sent_count_ == 0 ||
           (operations_[0].get_mutation() && operations_[sent_count_].get_mutation()))) {
     const auto tag = static_cast<uint16_t>(first_tag_ + sent_count_);
-    if (!exchange_.send(CommitRequest{
-            .header = {group_id_, target_.id, exchange_.make_request_id(tag), required_position},
-            .replaced_term = replaced_term_,
-            .attachment = attachment_,
-            .operation = operations_[sent_count_].operation})) {
+    const uint64_t request_id =
+        exchange_.make_request_id(tag, operations_[sent_count_].is_deferrable && retry_count_ == 0);
+    if (!exchange_.send(
+            CommitRequest{.header = {group_id_, target_.id, request_id, required_position},
+                          .replaced_term = replaced_term_,
+                          .attachment = attachment_,
+                          .operation = operations_[sent_count_].operation})) {
       schedule_retry(RetryCause::kLostConnection);
       return;
     }

@@ -40,7 +40,8 @@ class CommitStream : private Exchange::Observer {
                Duration commit_timeout, Observer& observer);
 
   // The caller numbers mutations contiguously, and bounds the number of pending operations.
-  void submit(Operation operation, Completion on_done);
+  // `is_deferrable` sets kDeferrableRequestFlag, except in a retry.
+  void submit(Operation operation, Completion on_done, bool is_deferrable = false);
   // Drops every pending operation. They may still commit.
   void clear();
 
@@ -70,6 +71,7 @@ class CommitStream : private Exchange::Observer {
   struct PendingOperation {
     Operation operation;
     Completion on_done;
+    bool is_deferrable = false;
     Result<> result;
 
     Mutation* get_mutation() { return std::get_if<Mutation>(&operation); }

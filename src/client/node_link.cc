@@ -241,8 +241,8 @@ void NodeLink::handle_message(NodeConnection& connection, Message&& message) {
     } else if constexpr (requires { body.token; }) {
       handle_probe_reply(body.token);
     } else if constexpr (requires { body.request_id; }) {
-      if (const auto entry = exchanges_.find(body.request_id >> Exchange::kTagBits);
-          entry != exchanges_.end()) {
+      const uint64_t id = (body.request_id & ~kDeferrableRequestFlag) >> Exchange::kTagBits;
+      if (const auto entry = exchanges_.find(id); entry != exchanges_.end()) {
         entry->second->observer_.handle_reply(static_cast<uint16_t>(body.request_id),
                                               std::move(message));
       }

@@ -123,7 +123,9 @@ class Exchange {
   const std::shared_ptr<const DirectoryDigest>& get_directory_digest() const;
 
   // The request_id whose reply reaches the observer with `tag`.
-  uint64_t make_request_id(uint16_t tag) const { return id_ << kTagBits | tag; }
+  uint64_t make_request_id(uint16_t tag, bool is_deferrable = false) const {
+    return (is_deferrable ? kDeferrableRequestFlag : 0) | id_ << kTagBits | tag;
+  }
   // Returns false if the message was dropped, because the node is unreachable or its queue is full.
   [[nodiscard]] bool send(const Message& message);
 

@@ -6,6 +6,7 @@
 
 #include "base/rare_path.h"
 #include "discovery/identity_check.h"
+#include "node/deferred_request_queue.h"
 #include "node/discovery_service.h"
 #include "node/manager_session.h"
 #include "node/memory_monitor.h"
@@ -40,9 +41,8 @@ struct Node::Services {
                     } else if (const auto* echo = std::get_if<Echo>(&message);
                                echo != nullptr && channel == 0 && session) {
                       session->record_echo(echo->token);
-                    } else if (!may_be_old_copy(node.options_) &&
-                               memory_monitor.admit_message(channel, message)) {
-                      replicas.dispatch_message(channel, std::move(message));
+                    } else if (!may_be_old_copy(node.options_)) {
+                      deferred_requests.submit_message(channel, std::move(message));
                     }
                   }),
         address(start_listening(node.options_)),
@@ -103,6 +103,12 @@ struct Node::Services {
                              }};
   IdentityAnnouncer announcer;
   MemoryMonitor memory_monitor;
+  DeferredRequestQueue deferred_requests{context.runtime.loop,
+                                         [this](ChannelId channel, Message&& message) {
+                                           if (memory_monitor.admit_message(channel, message)) {
+                                             replicas.dispatch_message(channel, std::move(message));
+                                           }
+                                         }};
   PeerMonitor peer_monitor{context.runtime, transport};
   std::optional<ManagerSession> session;
 };

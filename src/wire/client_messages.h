@@ -40,6 +40,10 @@ struct Pong {
   STEADYDISK_FIELDS_SINCE(2, sensitive_request_rate)
 };
 
+// In RequestHeader::request_id, it lets the node serve other requests first. A node of any release
+// echoes it, so it needs no format version.
+inline constexpr uint64_t kDeferrableRequestFlag = uint64_t{1} << 63;
+
 struct RequestHeader {
   GroupId group_id = 0;
   MemberId member_id = 0;

@@ -11,6 +11,8 @@ constexpr int kExpiryRatio = 4;
 // Small requests share packets and journal writes only while they queue, and without that a node
 // serves a third fewer. A longer delay takes the base load's p99 above a database's write timeout.
 constexpr Duration kBatchingDelay = 1500us;
+// One turn in this many is not deferrable, and so measures the delay that the base load meets.
+constexpr uint64_t kTurnsPerSample = 8;
 
 }  // namespace
 
@@ -27,6 +29,7 @@ bool SharedWindow::Member::try_take_turn(size_t cost) {
   if (std::exchange(has_turn_, false) ||
       (window_.waiting_members_.empty() &&
        window_.window_.get_start_time(cost) <= window_.loop_.get_time())) {
+    ++window_.turn_count_;
     return true;
   }
   if (!position_) {
@@ -40,7 +43,9 @@ bool SharedWindow::Member::try_take_turn(size_t cost) {
 }
 
 SharedWindow::Reservation::Reservation(SharedWindow& window, size_t cost, Instant now)
-    : window_(window), id_(window.first_piece_id_ + window.pieces_.size()) {
+    : window_(window),
+      id_(window.first_piece_id_ + window.pieces_.size()),
+      is_deferrable_(window.turn_count_ % kTurnsPerSample != 1) {
   window_.pieces_.push_back({now, cost});
   window_.window_.add_piece(cost, now);
 }
@@ -49,6 +54,11 @@ void SharedWindow::Reservation::record_sample(DispatchWindow::Sample sample, Ins
   Duration& mean_latency = window_.mean_latency_;
   mean_latency += (std::min(sample.latency, kExpiryRatio * mean_latency) - mean_latency) / 32;
   if (id_ >= window_.first_piece_id_) {
+    Duration& delay = window_.undeferred_delay_;
+    if (!is_deferrable_) {
+      delay += (sample.latency - sample.base_latency - delay) / 8;
+    }
+    sample.latency = sample.base_latency + delay;
     sample.tolerated_delay +=
         std::chrono::duration_cast<Duration>(kBatchingDelay / sample.get_relative_size());
     sample.has_backlog = !window_.waiting_members_.empty();

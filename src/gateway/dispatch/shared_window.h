@@ -14,7 +14,9 @@ namespace steadydisk {
 
 // The window in which a gateway's excess flows take turns while there are many of them. It keeps as
 // much queued as kFlowCount read flows would, beyond a fixed delay that batches small requests. So
-// the delay of the base load does not grow with their number. See journal/base-load.md.
+// the delay of the base load does not grow with their number. Most turns are deferrable, and
+// their wait in a node's DeferredRequestQueue does not count, since it delays no base load. See
+// journal/base-load.md.
 class SharedWindow {
  public:
   static constexpr size_t kFlowCount = 8;
@@ -48,7 +50,8 @@ class SharedWindow {
     std::optional<std::list<Member*>::iterator> position_;  // In `waiting_members_`.
   };
 
-  // The cost of one piece in flight. It must not outlive the window.
+  // The cost of one piece of the latest turn, while it is in flight. It must not outlive the
+  // window.
   class Reservation {
    public:
     Reservation(SharedWindow& window, size_t cost, Instant now);
@@ -56,11 +59,13 @@ class SharedWindow {
     Reservation& operator=(const Reservation&) = delete;
     ~Reservation() { window_.release_piece(id_); }
 
+    bool is_deferrable() const { return is_deferrable_; }
     void record_sample(DispatchWindow::Sample sample, Instant now);
 
    private:
     SharedWindow& window_;
     uint64_t id_;
+    bool is_deferrable_;
   };
 
   explicit SharedWindow(EventLoop& loop) : loop_(loop) {}
@@ -89,8 +94,10 @@ class SharedWindow {
   EventLoop& loop_;
   DispatchWindow window_{kQueuedCost, DispatchWindow::kBurstLimit};
   Duration mean_latency_ = 10ms;
-  RecentRate queued_cost_;  // By Little's law, the rate of cost times delay.
+  RecentRate queued_cost_;       // By Little's law, the rate of cost times delay.
+  Duration undeferred_delay_{};  // The recent queueing delay of the pieces that are not deferrable.
   size_t backlog_count_ = 0;
+  uint64_t turn_count_ = 0;
   std::list<Member*> waiting_members_;
   std::deque<Piece> pieces_;  // Oldest first. The first has not been released.
   uint64_t first_piece_id_ = 0;

@@ -82,5 +82,62 @@ TEST_F(SharedWindowTest, StalledPiecesLeaveTheWindow) {
   EXPECT_EQ(count_pieces(), 11);
 }
 
+// One flow has unlimited demand, and its pieces meet delays that do not depend on the load.
+class SharedWindowDelayTest : public SharedWindowTest {
+ protected:
+  struct Path {
+    size_t request_bytes = 8 << 10;
+    Duration delay{};
+    Duration deferral_delay{};  // What a deferrable piece waits in addition.
+  };
+
+  // Returns the cost in flight once the limit has settled.
+  size_t measure_cost_in_flight(Path path) {
+    path_ = path;
+    start_pieces();
+    world.run_for(1900ms);
+    return pieces_.size() * get_cost();
+  }
+
+ private:
+  static constexpr Duration kBaseLatency = 400us;
+
+  size_t get_cost() const {
+    return get_transfer_cost(std::min(path_.request_bytes, kMaxPieceBytes));
+  }
+
+  void start_pieces() {
+    while (member_.try_take_turn(get_cost())) {
+      const auto piece = pieces_.emplace(pieces_.end(), window, get_cost(), loop_.get_time());
+      const Duration latency =
+          kBaseLatency + path_.delay + (piece->is_deferrable() ? path_.deferral_delay : 0ns);
+      loop_.start_timer(loop_.get_time() + latency, [this, piece, latency] {
+        piece->record_sample({get_cost(), path_.request_bytes, latency, kBaseLatency},
+                             loop_.get_time());
+        pieces_.erase(piece);
+        window.grant_turns();
+      });
+    }
+  }
+
+  EventLoop& loop_ = process.get_runtime().loop;
+  Path path_;
+  SharedWindow::Member member_{window, [this] { start_pieces(); }};
+  std::list<SharedWindow::Reservation> pieces_;
+};
+
+TEST_F(SharedWindowDelayTest, SmallRequestsMayQueueToShareTheirCosts) {
+  EXPECT_GT(measure_cost_in_flight({.delay = 1500us}), 3 << 20);
+  EXPECT_LT(measure_cost_in_flight({.delay = 5ms}), 1 << 20);
+}
+
+TEST_F(SharedWindowDelayTest, LargeRequestsKeepAShortQueue) {
+  EXPECT_LT(measure_cost_in_flight({.request_bytes = 1 << 20, .delay = 1500us}), 256 << 10);
+}
+
+TEST_F(SharedWindowDelayTest, DeferralAtANodeIsNoQueueingDelay) {
+  EXPECT_GT(measure_cost_in_flight({.delay = 1ms, .deferral_delay = 4ms}), 3 << 20);
+}
+
 }  // namespace
 }  // namespace steadydisk

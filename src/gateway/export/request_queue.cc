@@ -421,12 +421,13 @@ void RequestQueue::start_piece(std::list<Request>::iterator request, const Group
   if (!repair_check_timer_.is_pending()) {
     repair_check_timer_.start(kRepairCheckInterval, [this] { check_waiting_pieces(); });
   }
+  const bool is_deferrable = piece->reservation && piece->reservation->is_deferrable();
   if (request->is_write()) {
     piece->operation.emplace<GroupWrite>(
         *piece->group, range,
         request->data.empty() ? Buffer()
                               : request->data.get_slice(offset - request->offset, range.size),
-        [this, piece](Result<> result) { handle_write(piece, std::move(result)); });
+        is_deferrable, [this, piece](Result<> result) { handle_write(piece, std::move(result)); });
     return;
   }
   // Unlike the snapshot's contents, its exclusive versions depend on the volume's later writes.
@@ -441,7 +442,8 @@ void RequestQueue::start_piece(std::list<Request>::iterator request, const Group
                             ? request->base_epoch
                             : 0,
           .needs_applied_watermark = request->needs_barrier || is_exclusive_query,
-          .starts_with_barrier = request->needs_barrier || (is_exclusive_query && !has_watermark)});
+          .starts_with_barrier = request->needs_barrier || (is_exclusive_query && !has_watermark),
+          .is_deferrable = is_deferrable});
 }
 
 void RequestQueue::record_latency(Piece& piece, BaseLatency& base_latency, Duration latency) {

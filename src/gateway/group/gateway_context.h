@@ -36,6 +36,7 @@ struct GatewayContext {
   SharedWindow shared_window{pool.get_runtime().loop};
   // By the bit width of the number of blocks that the reply carries.
   std::array<HedgeDelay, std::bit_width(kMaxTransferBlocks) + 1> read_hedges;
+  HedgeDelay deferrable_read_hedge{10ms, 2s};
   HedgeDelay background_read_hedge{1s, 10s};
   Buffer zeroes = Buffer::allocate_zeroed(size_t{kMaxTransferBlocks} * kBlockSize);
   OpenSnapshots open_snapshots;  // Clients use them, so the manager refuses to delete them.

@@ -59,10 +59,11 @@ void GroupClient::query_snapshot_epoch(Callback<SnapshotEpoch> on_done) {
   });
 }
 
-void GroupClient::commit_mutation(Mutation mutation, CommitStream::Completion on_done) {
+void GroupClient::commit_mutation(Mutation mutation, CommitStream::Completion on_done,
+                                  bool is_deferrable) {
   mutation.sequence = ++last_sequence_;
   mutation.snapshot_epoch = *owner_.snapshot_clock;
-  stream_.submit(std::move(mutation), std::move(on_done));
+  stream_.submit(std::move(mutation), std::move(on_done), is_deferrable);
 }
 
 void GroupClient::request_barrier() {

@@ -58,7 +58,7 @@ class GroupClient final : private CommitStream::Observer {
   // Commits a barrier, and reports the group's snapshot epoch.
   void query_snapshot_epoch(Callback<SnapshotEpoch> on_done);
   // Assigns the sequence number and the snapshot epoch. `on_done` must raise the snapshot clock.
-  void commit_mutation(Mutation mutation, CommitStream::Completion on_done);
+  void commit_mutation(Mutation mutation, CommitStream::Completion on_done, bool is_deferrable);
   uint64_t get_last_sequence() const { return last_sequence_; }
   // Replaces commit_fence(). Every mutation of `attachment` must have been acknowledged.
   void continue_attachment(AttachmentEpoch attachment, uint64_t last_sequence) {

@@ -94,6 +94,9 @@ HedgeDelay& GroupRead::get_hedge_delay() const {
   if (options_.is_background) {
     return group_.get_context().background_read_hedge;
   }
+  if (options_.is_deferrable) {
+    return group_.get_context().deferrable_read_hedge;
+  }
   return group_.get_context().read_hedges.at(kind_ == Kind::kData ? std::bit_width(blocks_.count)
                                                                   : 0);
 }
@@ -189,17 +192,18 @@ void GroupRead::send_request(Source& source, Kind kind) {
   }
   (kind == Kind::kConfirm ? source.confirm : source.data) = Progress::kPending;
   const CommitStream& stream = group_.get_stream();
-  if (!source.exchange.send(ReadRequest{
-          .header = {stream.get_group_id(), source.member.id,
-                     source.exchange.make_request_id(static_cast<uint16_t>(kind)), watermark_},
-          .kind = kind,
-          .blocks = blocks_,
-          .snapshot_epoch = snapshot_epoch_,
-          .attachment = stream.get_attachment(),
-          .membership_version = membership_version_,
-          .is_background = options_.is_background,
-          .base_epoch = options_.base_epoch,
-          .secured_position = secured_position_})) {
+  const uint64_t request_id = source.exchange.make_request_id(
+      static_cast<uint16_t>(kind), options_.is_deferrable && kind != Kind::kConfirm);
+  if (!source.exchange.send(
+          ReadRequest{.header = {stream.get_group_id(), source.member.id, request_id, watermark_},
+                      .kind = kind,
+                      .blocks = blocks_,
+                      .snapshot_epoch = snapshot_epoch_,
+                      .attachment = stream.get_attachment(),
+                      .membership_version = membership_version_,
+                      .is_background = options_.is_background,
+                      .base_epoch = options_.base_epoch,
+                      .secured_position = secured_position_})) {
     source.data = source.confirm = Progress::kEnded;
     source.exchange.close();
   }

@@ -20,6 +20,7 @@ class GroupRead {
     bool needs_applied_watermark;
     bool starts_with_barrier;  // Which raises the watermark to the group's commit position.
     bool keeps_ciphertext;     // For a part of another read, which decrypts the whole.
+    bool is_deferrable;        // See kDeferrableRequestFlag. It does not apply to confirmations.
   };
 
   // `snapshot_epoch` is zero for the volume itself. A successful kData reply has verified data for

@@ -7,10 +7,12 @@
 
 namespace steadydisk {
 
-GroupWrite::GroupWrite(GroupClient& group, ByteRange range, Buffer data, Callback<Result<>> on_done)
+GroupWrite::GroupWrite(GroupClient& group, ByteRange range, Buffer data, bool is_deferrable,
+                       Callback<Result<>> on_done)
     : group_(group),
       range_(range),
       data_(std::move(data)),
+      is_deferrable_(is_deferrable),
       on_done_(std::move(on_done)),
       trace_{.group_id = group.get_stream().get_group_id(),
              .admission_time = group.get_context().pool.get_time()},
@@ -148,7 +150,8 @@ void GroupWrite::commit_if_fetched() {
        .blocks = entry_blocks_,
        .checksums = compute_block_checksums(stored_data),
        .data = stored_data},
-      [this](const auto& reply, const auto& result) { handle_commit(reply, result); });
+      [this](const auto& reply, const auto& result) { handle_commit(reply, result); },
+      is_deferrable_);
 }
 
 // The entry is sequenced in the same call, so a follower cannot be withdrawn from it.
@@ -279,11 +282,13 @@ bool GroupWrite::try_trim_zeroed_blocks() {
   if (!is_zeroing_ || data_.empty() || first >= end) {
     return false;
   }
-  group_.commit_mutation({.kind = Mutation::Kind::kTrim, .blocks = {first, end - first}},
-                         [this](const CommitReply& reply, const Result<>& /*result*/) {
-                           group_.raise_snapshot_clock(reply.snapshot_epoch);
-                           on_done_({});
-                         });
+  group_.commit_mutation(
+      {.kind = Mutation::Kind::kTrim, .blocks = {first, end - first}},
+      [this](const CommitReply& reply, const Result<>& /*result*/) {
+        group_.raise_snapshot_clock(reply.snapshot_epoch);
+        on_done_({});
+      },
+      is_deferrable_);
   return true;
 }
 

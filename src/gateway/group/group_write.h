@@ -23,8 +23,9 @@ struct ByteRange {
 class GroupWrite {
  public:
   // Empty `data` zeroes the range, which must then be aligned or fit one message. `on_done` never
-  // runs inside the constructor, and must destroy the write.
-  GroupWrite(GroupClient& group, ByteRange range, Buffer data, Callback<Result<>> on_done);
+  // runs inside the constructor, and must destroy the write. See kDeferrableRequestFlag.
+  GroupWrite(GroupClient& group, ByteRange range, Buffer data, bool is_deferrable,
+             Callback<Result<>> on_done);
   ~GroupWrite();
   // Call after destroying writes of `group`.
   static void resume_writes(GroupClient& group);
@@ -65,6 +66,7 @@ class GroupWrite {
   GroupClient& group_;
   ByteRange range_;
   Buffer data_;
+  bool is_deferrable_;
   Callback<Result<>> on_done_;
   uint64_t arrival_index_ = group_.next_arrival_index++;
   State state_ = State::kBlocked;

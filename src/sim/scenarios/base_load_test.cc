@@ -1,6 +1,7 @@
 #include <list>
 
 #include "base/histogram.h"
+#include "base/rare_path.h"
 #include "sim/scenarios/cluster_fixture.h"
 #include "sim/scenarios/gray_fixture.h"
 
@@ -132,7 +133,9 @@ TEST_P(BaseLoadTest, QuietVolumesKeepTheirRateAndLatencyUnderOverload) {
     return measurement.excess_bytes;
   };
   run_base_load(2s);
+  const uint64_t batch_count = get_rare_path_counters()["node.deferred_batch"];
   const uint64_t healthy_bytes = check_one_second();
+  EXPECT_GT(get_rare_path_counters()["node.deferred_batch"], batch_count);
   list_voters()[0]->get_process().set_paused(true);
   run_base_load(1s);
   EXPECT_GT(check_one_second(), healthy_bytes / 2);
