@@ -13,7 +13,7 @@ namespace steadydisk {
 class BaseLoad {
  public:
   void record_request(bool is_waiting, bool is_congested, Instant now) {
-    const std::chrono::duration<double> time_constant = is_waiting || is_congested ? 60s : 5s;
+    const std::chrono::duration<double> time_constant = is_waiting || is_congested ? 60s : 3s;
     rate_ = rate_ * std::exp((update_time_ - now) / time_constant) +
             (is_waiting ? 0 : 1 / time_constant.count());
     update_time_ = now;

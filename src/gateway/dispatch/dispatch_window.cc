@@ -1,6 +1,7 @@
 #include "gateway/dispatch/dispatch_window.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/check.h"
@@ -95,8 +96,9 @@ void DispatchWindow::record_sample(const Sample& sample, Instant now) {
 
 double DispatchWindow::compute_min_limit() const {
   const double seconds = Seconds(sample_.latency).count();
-  const double base_cost =
-      kBaseRequestCost * base_load_.get_rate() * std::min(seconds, kMaxBaseSeconds);
+  // The square root is the standard deviation of the count in flight under Poisson arrivals.
+  const double base_count = base_load_.get_rate() * std::min(seconds, kMaxBaseSeconds);
+  const double base_cost = kBaseRequestCost * (base_count + std::sqrt(base_count));
   // Under overload, several small pieces must stay in flight to share packets and journal writes.
   return std::max(std::min<double>(kMinRate * seconds, kPieceCost),
                   std::min<double>(base_cost, kMaxLimit));

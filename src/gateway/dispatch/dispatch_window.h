@@ -71,6 +71,7 @@ class DispatchWindow {
   Instant get_start_time(size_t cost) const;
   bool is_empty() const { return in_flight_cost_ == 0; }
   bool is_excess(Instant now) const;
+  double get_cost_rate(Instant now) const { return cost_rate_.get_rate(now); }
   size_t get_limit() const { return static_cast<size_t>(limit_); }
   // It keeps the minimum for the base load.
   void set_limit(size_t limit) {

@@ -10,7 +10,7 @@ namespace {
 constexpr int kExpiryRatio = 4;
 // Small requests share packets and journal writes only while they queue, and without that a node
 // serves a third fewer. A longer delay takes the base load's p99 above a database's write timeout.
-constexpr Duration kBatchingDelay = 1500us;
+constexpr Duration kBatchingDelay = 2500us;
 // One turn in this many is not deferrable, and so measures the delay that the base load meets.
 constexpr uint64_t kTurnsPerSample = 8;
 
@@ -59,8 +59,10 @@ void SharedWindow::Reservation::record_sample(DispatchWindow::Sample sample, Ins
       delay += (sample.latency - sample.base_latency - delay) / 8;
     }
     sample.latency = sample.base_latency + delay;
-    sample.tolerated_delay +=
-        std::chrono::duration_cast<Duration>(kBatchingDelay / sample.get_relative_size());
+    const auto share_delay = 1.0s * kQueuedCost / std::max(window_.window_.get_cost_rate(now), 1.0);
+    sample.tolerated_delay = std::max(
+        sample.tolerated_delay, std::chrono::duration_cast<Duration>(
+                                    kBatchingDelay / sample.get_relative_size() - share_delay));
     sample.has_backlog = !window_.waiting_members_.empty();
     sample.flow_count = kFlowCount;
     sample.overload_ratio = 1;
@@ -75,8 +77,13 @@ double SharedWindow::record_queueing(const DispatchWindow::Sample& sample, Insta
   return queued_cost_.get_rate(now) / (2 * kQueuedCost);
 }
 
+// With too few batches in flight, most nodes would be idle.
+size_t SharedWindow::get_batch_cost() const {
+  return std::clamp(window_.get_limit() / kFlowCount, kMinBatchCost, 2 * kMinBatchCost);
+}
+
 size_t SharedWindow::get_member_limit() const {
-  return std::max(kMaxBatchCost, 2 * window_.get_limit() / std::max(backlog_count_, kFlowCount));
+  return std::max(get_batch_cost(), 2 * window_.get_limit() / std::max(backlog_count_, kFlowCount));
 }
 
 void SharedWindow::release_piece(uint64_t id) {

@@ -13,15 +13,15 @@
 namespace steadydisk {
 
 // The window in which a gateway's excess flows take turns while there are many of them. It keeps as
-// much queued as kFlowCount read flows would, beyond a fixed delay that batches small requests. So
-// the delay of the base load does not grow with their number. Most turns are deferrable, and
-// their wait in a node's DeferredRequestQueue does not count, since it delays no base load. See
-// journal/base-load.md.
+// much queued as kFlowCount read flows would, or with small requests at least a fixed delay. So the
+// delay of the base load does not grow with their number. Most turns are deferrable: their wait in
+// a node's DeferredRequestQueue delays no base load, and so does not count.
+// See journal/base-load.md.
 class SharedWindow {
  public:
   static constexpr size_t kFlowCount = 8;
-  // Of one turn.
-  static constexpr size_t kMaxBatchCost = 16 * get_transfer_cost(8 << 10);
+  // Eight requests of 8 KiB, which have the data of one piece.
+  static constexpr size_t kMinBatchCost = 2 * kMaxPieceBytes;
 
   // One flow. It must not outlive the window.
   class Member {
@@ -74,6 +74,8 @@ class SharedWindow {
   // window's. Above 1, it divides the other windows' shares, so that many shallow queues also
   // become excess flows.
   double record_queueing(const DispatchWindow::Sample& sample, Instant now);
+  // What one turn may start.
+  size_t get_batch_cost() const;
   // The limit for the own window of a member that takes turns.
   size_t get_member_limit() const;
   // Call after a Reservation has ended. Otherwise a timer does so later.

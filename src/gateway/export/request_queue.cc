@@ -194,7 +194,7 @@ void RequestQueue::admit_request(std::list<Request>::iterator request, Instant n
     const size_t cost = get_transfer_cost(request->get_data_bytes());
     // A copy's requests all collect in its slower flow. The other one is no base load either.
     const bool follows_excess =
-        cost > 2 * kMaxPieceBytes && *index != kAppendFlow &&
+        cost > SharedWindow::kMinBatchCost && *index != kAppendFlow &&
         std::ranges::any_of(flows_, &SharedWindow::Member::needs_turn, &Flow::member);
     flow.window.record_arrival(cost, !flow.waiting.empty() || follows_excess, now);
     enqueue_request(request, flow);
@@ -356,7 +356,8 @@ void RequestQueue::fill_window(Flow& flow) {
     const WaitingRequest first = *waiting;
     start_span(flow, waiting, cost);
     if (flow.member.needs_turn()) {
-      cost += start_followers(flow, first.group_index, SharedWindow::kMaxBatchCost - cost);
+      cost +=
+          start_followers(flow, first.group_index, context_.shared_window.get_batch_cost() - cost);
     }
     if (is_overtaking) {
       flow.overtaking_credit -= static_cast<int64_t>(cost);

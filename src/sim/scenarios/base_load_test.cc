@@ -153,7 +153,7 @@ TEST_P(BaseBacklogTest, QuietVolumeDrainsItsBacklogUnderOverload) {
   start_excess_load();
   run_base_load(500ms);
   start_base_backlog(1500ms);
-  run_base_load(7s);
+  run_base_load(5s);
   const Measurement measurement = run_base_load(500ms);
   EXPECT_NEAR(measurement.base_count, kBaseIops, 20);
   EXPECT_LT(measurement.base_p99, kLateWriteLatency);
