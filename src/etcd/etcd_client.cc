@@ -43,6 +43,8 @@ std::shared_ptr<grpc::Channel> create_channel(const EtcdAddress& address) {
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  // gRPC 1.51's retry filter aborts the process on a response without a status (grpc/grpc#34683).
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   // The default backoff grows to two minutes.
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 250);

@@ -219,6 +219,32 @@ TEST_F(EtcdStoreTest, RetriesReadsButNotTransactionsOnTheNextEndpoint) {
   EXPECT_TRUE(commit_transaction({{"a", 0}}, {{"a", "1"}}));
 }
 
+TEST_F(EtcdStoreTest, ResponseWithoutAStatusIsUnavailability) {
+  using Frame = std::vector<uint8_t>;  // Of HTTP/2: length, type, flags, stream id and payload.
+  const Frame settings{0, 0, 0, 4, 0, 0, 0, 0, 0};
+  const Frame final_headers{0, 0, 1, 1, 5, 0, 0, 0, 1, 0x88};  // Only ":status: 200".
+  std::unique_ptr<Connection> peer;
+  std::string input;
+  const auto answer_request = [&](std::span<const std::byte> bytes) {
+    input.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    if (input.find("/etcdserverpb.KV/Txn") != std::string::npos) {
+      input.clear();
+      peer->send(std::as_bytes(std::span(final_headers)));
+    }
+  };
+  const auto accept_connection = [&](std::unique_ptr<Connection> connection) {
+    peer = std::move(connection);
+    peer->start({.on_data = answer_request, .on_close = [](const Error&) {}});
+    peer->send(std::as_bytes(std::span(settings)));
+  };
+  const auto listener = network.listen("127.0.0.1:0", accept_connection).value();
+  open_store({listener->get_address()}, 60s);
+  const auto result = commit_transaction({}, {{"a", "1"}});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("No status"));
+}
+
 TEST_F(EtcdStoreTest, IgnoresProxyVariables) {
   const auto proxy = listen_silently();
   setenv("grpc_proxy", ("http://" + proxy->get_address()).c_str(), /*replace=*/1);
