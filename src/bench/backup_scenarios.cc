@@ -8,6 +8,7 @@
 #include "backup/stream_file.h"
 #include "backup/stream_import.h"
 #include "bench/backup_repository.h"
+#include "bench/harness/cpu_pinning.h"
 #include "bench/scenarios.h"
 #include "bench/standby_site.h"
 #include "bench/storm.h"
@@ -99,6 +100,7 @@ double time_transfer(ClusterRun& run,
 
 void run_backup(Report& report, const BenchOptions& options) {
   ClusterRun run(report, options, scale_shape(make_storm_shape(), options));
+  const DaemonPinning pinning(report, options, run, /*isolates_load=*/true);
   BackupRepository repository(run);
   std::optional<StandbySite> site(std::in_place, report, options, run);
   BackupMonitor monitor(run, repository, *site);

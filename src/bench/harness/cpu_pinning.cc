@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <fstream>
 #include <string>
 
 #include "bench/harness/cluster_run.h"
@@ -32,6 +33,17 @@ void pin_thread(pid_t thread_id, const CpuList& cpus) {
     CPU_SET(cpu, &cpu_set);
   }
   sched_setaffinity(thread_id, sizeof(cpu_set), &cpu_set);
+}
+
+void pin_load_threads(std::vector<CpuList> cpu_lists) {
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    std::ifstream(task.path() / "comm") >> name;
+    if (name == "bench-load" && !cpu_lists.empty()) {
+      pin_thread(std::stoi(task.path().filename()), cpu_lists.back());
+      cpu_lists.pop_back();
+    }
+  }
 }
 
 }  // namespace
@@ -66,16 +78,19 @@ void set_allowed_cpus(pid_t pid, const CpuList& cpus) {
   }
 }
 
-DaemonPinning::DaemonPinning(Report& report, const BenchOptions& options, const ClusterRun& run) {
+DaemonPinning::DaemonPinning(Report& report, const BenchOptions& options, const ClusterRun& run,
+                             bool isolates_load) {
   const std::vector<pid_t> node_pids = run.list_pids("node");
   const std::vector<pid_t> gateway_pids = run.list_pids("gateway");
-  const auto assignment = assign_cpus(cpus_, node_pids.size(), gateway_pids.size(),
-                                      run.get_shape().thread_count + kControlPlaneCpuCount);
+  auto assignment = assign_cpus(cpus_, node_pids.size(), gateway_pids.size(),
+                                run.get_shape().thread_count + kControlPlaneCpuCount);
   // A smaller run may share the machine, and several would choose the same CPUs.
   if (!options.pins_daemons || options.scale < 1 || !assignment) {
     return;
   }
   report.setup["pinned"] = true;
+  const std::vector<CpuList> load_cpus =
+      take_cpus(assignment->shared_cpus, isolates_load ? run.get_shape().thread_count : 0, 1);
   for (size_t index = 0; index < node_pids.size(); ++index) {
     // A TLS handshake on the I/O thread's CPU would stall it for milliseconds.
     set_allowed_cpus(node_pids[index], assignment->shared_cpus);
@@ -84,12 +99,13 @@ DaemonPinning::DaemonPinning(Report& report, const BenchOptions& options, const 
   for (size_t index = 0; index < gateway_pids.size(); ++index) {
     set_allowed_cpus(gateway_pids[index], assignment->gateway_cpus[index]);
   }
-  for (const char* role : {"manager", "etcd"}) {
+  for (const char* role : {"manager", "etcd", "worker"}) {
     for (const pid_t pid : run.list_pids(role)) {
       set_allowed_cpus(pid, assignment->shared_cpus);
     }
   }
   set_allowed_cpus(getpid(), assignment->shared_cpus);
+  pin_load_threads(load_cpus);
 }
 
 DaemonPinning::~DaemonPinning() { set_allowed_cpus(getpid(), cpus_); }

@@ -17,7 +17,7 @@ using CpuList = std::vector<int>;
 struct CpuAssignment {
   std::vector<CpuList> node_cpus;
   std::vector<CpuList> gateway_cpus;
-  CpuList shared_cpus;  // For the load generator, the manager, etcd and nodes' other threads.
+  CpuList shared_cpus;  // For the load generator, the control plane and nodes' other threads.
 };
 
 // Gives each node's I/O thread one of `cpus`, and each gateway one for each of its threads, as
@@ -35,7 +35,10 @@ void set_allowed_cpus(pid_t pid, const CpuList& cpus);
 // the kernel wakes other threads on a polling daemon's CPU. See journal/daemon-pinning.md.
 class DaemonPinning {
  public:
-  DaemonPinning(Report& report, const BenchOptions& options, const ClusterRun& run);
+  // With `isolates_load`, each thread of the load generator gets one of the shared CPUs to itself.
+  // That stands for a worker and a second site on hosts of their own.
+  DaemonPinning(Report& report, const BenchOptions& options, const ClusterRun& run,
+                bool isolates_load = false);
   DaemonPinning(const DaemonPinning&) = delete;
   DaemonPinning& operator=(const DaemonPinning&) = delete;
   ~DaemonPinning();
