@@ -12,19 +12,36 @@ constexpr Duration kSlowCallerDuration = 20ms;
 // Each grant has one session, so there is no restart to count.
 constexpr uint64_t kRestartCount = 1;
 
+std::unique_ptr<ClusterConnections> take_connections(const Environment& environment) {
+  if (environment.idle_connections != nullptr && *environment.idle_connections != nullptr) {
+    return std::move(*environment.idle_connections);
+  }
+  return std::make_unique<ClusterConnections>(environment.runtime, environment.manager_addresses);
+}
+
 }  // namespace
 
 DirectClient::DirectClient(const Environment& environment)
     : environment_(environment),
-      admin_(environment.runtime, environment.manager_addresses),
-      metrics_(environment.runtime.loop),
+      connections_(take_connections(environment)),
       renewal_timer_(environment.runtime.loop),
       advance_timer_(environment.runtime.loop) {}
+
+DirectClient::~DirectClient() {
+  if (connections_->context) {
+    connections_->context->on_change = [] {};
+  }
+  exports_.reset();
+  // Only the AdminClient's destruction keeps it from repeating the renewal.
+  if (environment_.idle_connections != nullptr && !is_renewal_in_flight_) {
+    *environment_.idle_connections = std::move(connections_);
+  }
+}
 
 Result<proto::AdminReply> DirectClient::send_request(proto::AdminRequest request) {
   request.set_job_attempt_id(environment_.job_attempt_id);
   return wait_for_result<proto::AdminReply>(
-      [&](auto on_done) { admin_.send_request(std::move(request), on_done); });
+      [&](auto on_done) { connections_->admin.send_request(std::move(request), on_done); });
 }
 
 Result<proto::AdminReply> DirectClient::request_access(proto::AdminRequest request) {
@@ -44,17 +61,20 @@ Result<> DirectClient::apply_access(const proto::AdminReply& reply) {
                       access.assignment().name(), volume_id_);
   }
   cluster_version_ = access.cluster_version();
+  std::optional<GatewayContext>& context = connections_->context;
   if (!exports_) {
     volume_id_ = access.assignment().volume_id();
-    context_.emplace(environment_.runtime, access.cluster_id(), metrics_);
-    context_->on_change = [this] {
+    if (!context || context->pool.get_cluster_id() != access.cluster_id()) {
+      context.emplace(environment_.runtime, access.cluster_id(), connections_->metrics);
+    }
+    context->on_change = [this] {
       advance_timer_.start(0ns, [this] { exports_->advance_attachments(kRestartCount); });
     };
-    context_->transfers_ciphertext = true;
-    exports_.emplace(*context_);
+    context->transfers_ciphertext = true;
+    exports_.emplace(*context);
   }
   for (const proto::NodeAddress& node : access.directory().nodes()) {
-    context_->pool.set_node_address(node.node_id(), node.address());
+    context->pool.set_node_address(node.node_id(), node.address());
   }
   layout_ = get_layout(access.assignment());
   key_ = access.assignment().key();
@@ -80,28 +100,29 @@ void DirectClient::stop_renewals() {
 }
 
 void DirectClient::send_renewal() {
-  context_->pool.ping_suspects();
+  connections_->context->pool.ping_suspects();
   is_renewal_in_flight_ = true;
   proto::AdminRequest request = make_renewal_();
   request.set_job_attempt_id(environment_.job_attempt_id);
-  admin_.send_request(std::move(request), [this](const Result<proto::AdminReply>& reply) {
-    is_renewal_in_flight_ = false;
-    notify_waiter();
-    const Result<> result =
-        reply.and_then([&](const proto::AdminReply& access) { return apply_access(access); });
-    if (result) {
-      renewal_time_ = environment_.runtime.loop.get_time();
-    }
-    // The transfer itself does not need a manager.
-    if (result || result.error().code == ErrorCode::kUnavailable) {
-      renewal_timer_.start(kRenewalInterval, [this] { send_renewal(); });
-      return;
-    }
-    renewal_error_ = result.error();
-    proto::AssignmentUpdate removal;
-    removal.set_is_full(true);
-    exports_->apply_update(removal);
-  });
+  connections_->admin.send_request(
+      std::move(request), [this](const Result<proto::AdminReply>& reply) {
+        is_renewal_in_flight_ = false;
+        notify_waiter();
+        const Result<> result =
+            reply.and_then([&](const proto::AdminReply& access) { return apply_access(access); });
+        if (result) {
+          renewal_time_ = environment_.runtime.loop.get_time();
+        }
+        // The transfer itself does not need a manager.
+        if (result || result.error().code == ErrorCode::kUnavailable) {
+          renewal_timer_.start(kRenewalInterval, [this] { send_renewal(); });
+          return;
+        }
+        renewal_error_ = result.error();
+        proto::AssignmentUpdate removal;
+        removal.set_is_full(true);
+        exports_->apply_update(removal);
+      });
 }
 
 Result<std::unique_ptr<Volume>> DirectClient::open_export(const std::string& name) {

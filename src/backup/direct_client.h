@@ -12,6 +12,16 @@
 
 namespace steadydisk::backup {
 
+// To the managers and the nodes. One DirectClient uses them at a time.
+struct ClusterConnections {
+  ClusterConnections(Runtime runtime, std::vector<std::string> manager_addresses)
+      : admin(runtime, std::move(manager_addresses)), metrics(runtime.loop) {}
+
+  AdminClient admin;
+  GatewayMetrics metrics;
+  std::optional<GatewayContext> context;  // Empty until a manager has sent the cluster's id.
+};
+
 // Where a backup command runs.
 struct Environment {
   using ProgressHandler =
@@ -23,6 +33,9 @@ struct Environment {
   std::function<void()> stop_loop;
   ProgressHandler on_progress;
   uint64_t job_attempt_id = 0;  // In a worker, whose job holds the snapshots that it reads.
+  // Optional. Each DirectClient leaves its connections here for the next one, since the handshakes
+  // cost more than a small volume's transfer.
+  std::unique_ptr<ClusterConnections>* idle_connections = nullptr;
 };
 
 // Opens one volume's exports in this process, with connections of its own to the nodes. A backup
@@ -32,6 +45,9 @@ struct Environment {
 class DirectClient {
  public:
   explicit DirectClient(const Environment& environment);
+  DirectClient(const DirectClient&) = delete;
+  DirectClient& operator=(const DirectClient&) = delete;
+  ~DirectClient();
 
   Result<proto::AdminReply> send_request(proto::AdminRequest request);
   // Sends `request`, and serves the VolumeAccess of its reply.
@@ -77,9 +93,7 @@ class DirectClient {
   void await_overdue_renewal() const;
 
   const Environment& environment_;
-  AdminClient admin_;
-  GatewayMetrics metrics_;
-  std::optional<GatewayContext> context_;
+  std::unique_ptr<ClusterConnections> connections_;
   std::optional<ExportTable> exports_;
   std::function<proto::AdminRequest()> make_renewal_;
   std::optional<Error> renewal_error_;

@@ -7,7 +7,6 @@
 #include <system_error>
 #include <utility>
 
-#include "backup/process_environment.h"
 #include "control/job_description.h"
 #include "worker/repository_access.h"
 
@@ -15,14 +14,9 @@ namespace steadydisk::worker {
 namespace {
 
 proto::JobResult run_attempt(const WorkerOptions& options, const proto::JobAssignment& assignment,
-                             AttemptProgress& progress) {
+                             AttemptProgress& progress, AttemptThread& thread) {
   const auto access_cluster = [&](ClusterAction action) {
-    return backup::run_in_environment(
-        options.cluster, [](std::string_view, uint64_t, uint64_t) {},
-        [&](backup::Environment environment) {
-          environment.job_attempt_id = assignment.attempt_id();
-          return action(environment);
-        });
+    return thread.access_cluster(assignment.attempt_id(), action);
   };
   proto::JobResult result;
   const Result<> status =
@@ -86,20 +80,28 @@ void Worker::start_attempt(const proto::JobAssignment& assignment) {
   Entry& entry = attempts_[id];
   entry.assignment = assignment;
   try {
-    entry.thread = std::jthread([this, id, &entry] {
-      loop_.post([this, id, result = run_attempt(options_, entry.assignment, entry.progress)] {
-        finish_attempt(id, result);
-      });
-    });
+    if (idle_threads_.empty()) {
+      idle_threads_.push_back(std::make_unique<AttemptThread>(options_.cluster));
+    }
   } catch (const std::system_error& error) {
     set_job_error(entry.result.emplace(), {ErrorCode::kUnavailable,
                                            fmt::format("cannot start a thread: {}", error.what())});
+    return;
   }
+  entry.thread = std::move(idle_threads_.back());
+  idle_threads_.pop_back();
+  entry.thread->start_task([this, id, &entry, &thread = *entry.thread] {
+    loop_.post(
+        [this, id, result = run_attempt(options_, entry.assignment, entry.progress, thread)] {
+          finish_attempt(id, result);
+        });
+  });
 }
 
 void Worker::finish_attempt(uint64_t attempt_id, proto::JobResult result) {
   Entry& entry = attempts_.at(attempt_id);
   entry.result = std::move(result);
+  idle_threads_.push_back(std::move(entry.thread));
   if (entry.progress.is_cancelled) {
     attempts_.erase(attempt_id);
   }

@@ -5,11 +5,12 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <thread>
+#include <vector>
 
 #include "config/client_config.h"
 #include "control/manager_link.h"
 #include "worker/attempt.h"
+#include "worker/attempt_thread.h"
 
 namespace steadydisk::worker {
 
@@ -34,7 +35,7 @@ class Worker {
     proto::JobAssignment assignment;
     AttemptProgress progress;
     std::optional<proto::JobResult> result;
-    std::jthread thread;  // Last, so that it is joined first.
+    std::unique_ptr<AttemptThread> thread;  // Last, so that it is joined first.
   };
 
   void apply_update(const proto::WorkerUpdate& update);
@@ -45,6 +46,8 @@ class Worker {
   EventLoop& loop_;
   const WorkerOptions options_;
   std::map<uint64_t, Entry> attempts_;
+  // The last one ran most recently, and so is the most likely to have connections.
+  std::vector<std::unique_ptr<AttemptThread>> idle_threads_;
   Timer heartbeat_timer_;
   ManagerLink link_;
 };

@@ -24,6 +24,7 @@ class BackupFixture : public ClusterFixture {
   }
 
   SimulatedProcess process{world, "backup"};
+  std::unique_ptr<backup::ClusterConnections> idle_connections;
   backup::Environment environment{
       process.get_runtime(),
       {cluster.get_managers().front()->get_address()},
@@ -32,7 +33,9 @@ class BackupFixture : public ClusterFixture {
         is_stopped_ = false;
       },
       [this] { is_stopped_ = true; },
-      [](auto&&...) {}};
+      [](auto&&...) {},
+      /*job_attempt_id=*/0,
+      &idle_connections};
 
  private:
   bool is_stopped_ = false;
