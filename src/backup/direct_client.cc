@@ -9,6 +9,9 @@ constexpr Duration kRenewalInterval = 2s;
 constexpr Duration kMaxRenewalAge = 15s;
 constexpr Duration kRenewalTimeout = 5s;
 constexpr Duration kSlowCallerDuration = 20ms;
+// A node queues background reads on purpose. With a gateway's delay, each waiting transfer would
+// ping it 1,000 times a second.
+constexpr Duration kProbeDelay = 20ms;
 // Each grant has one session, so there is no restart to count.
 constexpr uint64_t kRestartCount = 1;
 
@@ -65,7 +68,8 @@ Result<> DirectClient::apply_access(const proto::AdminReply& reply) {
   if (!exports_) {
     volume_id_ = access.assignment().volume_id();
     if (!context || context->pool.get_cluster_id() != access.cluster_id()) {
-      context.emplace(environment_.runtime, access.cluster_id(), connections_->metrics);
+      context.emplace(environment_.runtime, access.cluster_id(), connections_->metrics,
+                      kProbeDelay);
     }
     context->on_change = [this] {
       advance_timer_.start(0ns, [this] { exports_->advance_attachments(kRestartCount); });

@@ -18,8 +18,9 @@ namespace steadydisk {
 struct GatewayContext {
   using OpenSnapshots = std::multiset<std::pair<uint64_t, SnapshotEpoch>>;  // With the volume_id.
 
-  GatewayContext(Runtime runtime, ClusterId cluster_id, GatewayMetrics& gateway_metrics)
-      : pool(runtime, cluster_id, /*probe_delay=*/1ms), metrics(gateway_metrics) {}
+  GatewayContext(Runtime runtime, ClusterId cluster_id, GatewayMetrics& gateway_metrics,
+                 Duration probe_delay = 1ms)
+      : pool(runtime, cluster_id, probe_delay), metrics(gateway_metrics) {}
 
   // `size` is at most kMaxTransferBlocks blocks.
   Buffer get_zeroes(size_t size) const { return zeroes.get_slice(0, size); }

@@ -54,6 +54,31 @@ TEST_F(BackupTest, MemberWithAGapDoesNotAnswerAChangeQuery) {
   EXPECT_EQ(answer->changed_bytes, changed_bytes);
 }
 
+TEST_F(BackupTest, LaterTransfersOpenNoConnection) {
+  const std::string stream = export_stream("a", "");
+  ASSERT_TRUE(import_stream(stream));
+  size_t hello_count = 0;
+  cluster.set_message_observer(
+      [&](Host&, MessageType type) { hello_count += type == get_message_type<Hello>() ? 1 : 0; });
+  EXPECT_EQ(export_stream("a", ""), stream);
+  EXPECT_TRUE(import_stream(export_stream("b", "a")));
+  cluster.set_message_observer(nullptr);
+  EXPECT_EQ(hello_count, 0);
+}
+
+TEST_F(BackupTest, ExportThatWaitsForItsReadsSendsFewPings) {
+  for (const auto& node : cluster.get_nodes()) {
+    node->get_disk().set_hanging(true);
+    world.schedule_event(500ms, [&node] { node->get_disk().set_hanging(false); });
+  }
+  size_t ping_count = 0;
+  cluster.set_message_observer(
+      [&](Host&, MessageType type) { ping_count += type == get_message_type<Ping>() ? 1 : 0; });
+  export_stream("a", "");
+  cluster.set_message_observer(nullptr);
+  EXPECT_LT(ping_count, 200);
+}
+
 class BackupFaultTest : public BackupTest, public testing::WithParamInterface<size_t> {};
 
 // Each of the four transfers loses a node and the manager at its record number GetParam().
