@@ -36,12 +36,14 @@ class BackupReadTest : public GroupFixture {
 
   // Background steps wait until the result is destroyed.
   std::shared_ptr<void> occupy_scheduler() {
-    auto permit = std::make_shared<std::unique_ptr<BackgroundScheduler::Permit>>();
-    get_scheduler().submit_step(
-        WorkClass::kSnapshotCopy, 8 << 20,
-        [held = permit.get()](auto granted) { *held = std::move(granted); });
+    auto permits = std::make_shared<std::vector<std::unique_ptr<BackgroundScheduler::Permit>>>();
+    for (const WorkClass work_class : {WorkClass::kSnapshotCopy, WorkClass::kBackupRead}) {
+      get_scheduler().submit_step(work_class, 8 << 20, [held = permits.get()](auto granted) {
+        held->push_back(std::move(granted));
+      });
+    }
     world.run_for(10ms);
-    return permit;
+    return permits;
   }
 };
 

@@ -206,12 +206,12 @@ void ReadServer::queue_background_read(ChannelId channel, const ReadRequest& req
     return;
   }
   ++background_read_count_;
-  const size_t cost_bytes =
-      request.kind == Kind::kData
-          ? size_t{request.blocks.count} * kBlockSize + BackgroundScheduler::kOperationCostBytes
-          : kChangeScanCost;
+  const bool is_data_read = request.kind == Kind::kData;
+  const size_t cost_bytes = is_data_read ? size_t{request.blocks.count} * kBlockSize +
+                                               BackgroundScheduler::kOperationCostBytes
+                                         : kChangeScanCost;
   context_.node.scheduler.submit_step(
-      WorkClass::kSnapshotCopy, cost_bytes,
+      is_data_read ? WorkClass::kBackupRead : WorkClass::kSnapshotCopy, cost_bytes,
       lifetime_.bind([this, channel, request](const Permit& permit) {
         --background_read_count_;
         if (request.snapshot_epoch != 0) {

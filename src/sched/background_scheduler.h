@@ -14,7 +14,8 @@ enum class WorkClass : uint8_t {
   kCriticalRebuild,  // The group has at most one complete copy, or a checkpoint is overdue.
   kRebuild,
   kMaintenance,   // Checkpoints, snapshot deletion and replica deletion.
-  kSnapshotCopy,  // Reads of a snapshot for a backup.
+  kSnapshotCopy,  // Clones, reverts and queries of snapshots.
+  kBackupRead,    // Backups and exports. They recur, so under load they get less than is free.
   kScrub,
 };
 

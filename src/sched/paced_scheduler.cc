@@ -29,10 +29,13 @@ constexpr Duration kForegroundLoadDuration = 100ms;
 constexpr size_t kMaxCostPerDispatch = 256 << 10;
 
 constexpr size_t kMaxBusyPeriodCount = 16;
+constexpr auto kBackupIndex = static_cast<size_t>(WorkClass::kBackupRead);
 
 // The cost of the rebuild floor on contiguous data.
 constexpr double kMinRate = 60e6;
 constexpr double kInitialRate = 120e6;
+constexpr double kMinBackupRate = 20e6;
+constexpr double kIdleThreadBackupRate = 330e6;
 
 }  // namespace
 
@@ -52,7 +55,7 @@ class PacedScheduler::StepPermit final : public Permit {
 
   void set_cost(size_t cost_bytes) override {
     if (PacedScheduler* scheduler = get_scheduler()) {
-      scheduler->charge_shared_limit(cost_bytes_, cost_bytes);
+      scheduler->charge_shared_limit(class_index_, cost_bytes_, cost_bytes);
       set_in_flight_bytes(*scheduler, cost_bytes);
       set_floor_bytes(cost_bytes);
     }
@@ -159,6 +162,15 @@ double PacedScheduler::get_rate() const {
              : static_cast<double>(options_.fixed_rate);
 }
 
+// A queue's wait is proportional to 1 / idle share, so a share b adds a delay proportional to
+// b / (idle share)^2. This rate keeps that constant. See journal/backup-cost.md.
+double PacedScheduler::get_backup_rate() const {
+  const double idle_share = 1 - loop_.get_stall_detector().get_load().utilization;
+  return options_.mode == PacingMode::kFeedback
+             ? std::max(kMinBackupRate, kIdleThreadBackupRate * idle_share * idle_share)
+             : get_rate();
+}
+
 void PacedScheduler::record_foreground_latency(DeviceOperation operation, Duration latency) {
   const Instant now = loop_.get_time();
   foreground_load_end_time_ = now + kForegroundLoadDuration;
@@ -233,15 +245,19 @@ Instant PacedScheduler::get_floor_start_time(size_t class_index) const {
 }
 
 // When the capacity that the classes share admits the next step.
-Instant PacedScheduler::get_shared_start_time(Instant now) const {
+Instant PacedScheduler::get_shared_start_time(size_t class_index, Instant now) const {
   if (options_.mode == PacingMode::kUnpaced) {
     return now;
   }
   if (!is_rate_limited(now)) {
     return in_flight_bytes_ < kIdleInFlightBytes ? now : Instant::max();
   }
-  return in_flight_bytes_ < get_in_flight_limit(get_rate()) ? shared_bucket_.ready_time
-                                                            : Instant::max();
+  if (in_flight_bytes_ >= get_in_flight_limit(get_rate())) {
+    return Instant::max();
+  }
+  return class_index == kBackupIndex
+             ? std::max(shared_bucket_.ready_time, backup_bucket_.ready_time)
+             : shared_bucket_.ready_time;
 }
 
 size_t PacedScheduler::get_in_flight_limit(double rate) const {
@@ -271,7 +287,8 @@ Instant PacedScheduler::get_next_start_time(Instant now) const {
   Instant start_time = continuations_.empty() ? Instant::max() : now;
   for (size_t index = 0; index < kWorkClassCount; ++index) {
     if (!classes_[index].queue.empty()) {
-      start_time = std::min({start_time, get_floor_start_time(index), get_shared_start_time(now)});
+      start_time =
+          std::min({start_time, get_floor_start_time(index), get_shared_start_time(index, now)});
     }
   }
   return start_time;
@@ -362,7 +379,7 @@ std::optional<size_t> PacedScheduler::select_class(Instant now, bool must_be_ove
     if ((must_be_overdue ? get_floor_overdue_time(index) : get_floor_start_time(index)) <= now) {
       return index;
     }
-    if (!shared_choice && !must_be_overdue && get_shared_start_time(now) <= now) {
+    if (!shared_choice && !must_be_overdue && get_shared_start_time(index, now) <= now) {
       shared_choice = index;
     }
   }
@@ -376,8 +393,10 @@ void PacedScheduler::start_step(size_t class_index, Instant now) {
   state.floor_bucket.expire_credit(
       std::max(queued.submit_time - kMaxBurstDuration, now - kMaxFloorCatchUpDuration));
   // The wait for an idle thread costs no rate.
-  shared_bucket_.expire_credit(std::clamp(idle_request_time_, now - kIdleTimeout, now) -
-                               kMaxBurstDuration);
+  const Instant credit_start_time =
+      std::clamp(idle_request_time_, now - kIdleTimeout, now) - kMaxBurstDuration;
+  shared_bucket_.expire_credit(credit_start_time);
+  backup_bucket_.expire_credit(credit_start_time);
   auto permit = std::make_unique<StepPermit>(*this, class_index, now);
   permit->set_cost(queued.cost_bytes);
   queued.step(std::move(permit));
@@ -390,11 +409,14 @@ void PacedScheduler::charge_floor(size_t class_index, size_t old_bytes, size_t n
       loop_.get_time());
 }
 
-void PacedScheduler::charge_shared_limit(size_t old_cost, size_t new_cost) {
+void PacedScheduler::charge_shared_limit(size_t class_index, size_t old_cost, size_t new_cost) {
   const Instant now = loop_.get_time();
   if (is_rate_limited(now)) {
     device_controller_.record_usage(static_cast<double>(new_cost) - static_cast<double>(old_cost));
     shared_bucket_.charge_cost(old_cost, new_cost, get_rate(), now);
+    if (class_index == kBackupIndex) {
+      backup_bucket_.charge_cost(old_cost, new_cost, get_backup_rate(), now);
+    }
   }
 }
 

@@ -11,7 +11,7 @@
 
 namespace steadydisk {
 
-inline constexpr size_t kWorkClassCount = 5;
+inline constexpr size_t kWorkClassCount = 6;
 
 enum class PacingMode : uint8_t {
   kFeedback,
@@ -31,7 +31,7 @@ struct PacedSchedulerOptions {
   // is in data bytes, read plus written. It is 25% above twice the documented rate per survivor,
   // because the reads fall unevenly on the nodes.
   std::array<uint64_t, kWorkClassCount> floor_rates = {125'000'000, 50'000'000, 10'000'000,
-                                                       10'000'000, 500'000};
+                                                       10'000'000,  10'000'000, 500'000};
 };
 
 // A token bucket for the rate, and a limit on the bytes in flight. Without foreground load only the
@@ -91,11 +91,12 @@ class PacedScheduler final : public BackgroundScheduler {
   size_t get_step_cost_limit() const;
   double get_thread_rate() const;
   double get_rate() const;
+  double get_backup_rate() const;
   void set_in_flight_bytes(size_t in_flight_bytes);
   bool was_step_in_flight(Instant time) const;
   bool is_rate_limited(Instant now) const;
   Instant get_floor_start_time(size_t class_index) const;
-  Instant get_shared_start_time(Instant now) const;
+  Instant get_shared_start_time(size_t class_index, Instant now) const;
   size_t get_in_flight_limit(double rate) const;
   bool yields_to_requests(Instant now) const;
   Instant get_overdue_time(Instant ready_time) const;
@@ -110,7 +111,7 @@ class PacedScheduler final : public BackgroundScheduler {
   size_t run_next_work(Instant now, bool must_be_overdue);
   void start_step(size_t class_index, Instant now);
   void charge_floor(size_t class_index, size_t old_bytes, size_t new_bytes);
-  void charge_shared_limit(size_t old_cost, size_t new_cost);
+  void charge_shared_limit(size_t class_index, size_t old_cost, size_t new_cost);
 
   EventLoop& loop_;
   PacedSchedulerOptions options_;
@@ -118,6 +119,7 @@ class PacedScheduler final : public BackgroundScheduler {
   std::array<ClassState, kWorkClassCount> classes_;
   std::deque<Continuation> continuations_;
   TokenBucket shared_bucket_;
+  TokenBucket backup_bucket_;  // kBackupRead needs credit in both.
   size_t in_flight_bytes_ = 0;
   // The latest intervals with a step in flight, oldest first. An open one ends at Instant::max().
   std::deque<std::pair<Instant, Instant>> busy_periods_;

@@ -180,8 +180,9 @@ TEST(PacedSchedulerTest, CutsRateOnLoadStepAndKeepsFloors) {
   node.set_foreground_rate(45'000);
   node.measure_interval(1s);
   EXPECT_LT(node.measure_interval(1s).megabytes_per_second[kRebuildIndex], initial_rate / 2);
-  for (const auto work_class : {WorkClass::kCriticalRebuild, WorkClass::kMaintenance,
-                                WorkClass::kSnapshotCopy, WorkClass::kScrub}) {
+  for (const auto work_class :
+       {WorkClass::kCriticalRebuild, WorkClass::kMaintenance, WorkClass::kSnapshotCopy,
+        WorkClass::kBackupRead, WorkClass::kScrub}) {
     node.start_background_work(work_class);
   }
   node.set_foreground_rate(35'000);
@@ -210,6 +211,25 @@ TEST(PacedSchedulerTest, RateFollowsTheThreadsIdleTimeAndKeepsTheFloor) {
   EXPECT_GT(busy_rate, 40);
   EXPECT_EQ(node.get_scheduler().get_limit_reason(), LimitReason::kSaturatedThread);
   EXPECT_GT(measure_rate(0.1), 0.75 * idle_rate);
+}
+
+TEST(PacedSchedulerTest, BackupTakesLittleOfABusyThreadsIdleTime) {
+  NodeModel node;
+  node.set_thread_time_per_byte(1ns);
+  node.start_background_work(WorkClass::kBackupRead);
+  const auto measure_rate = [&] {
+    node.measure_interval(500ms);
+    return node.measure_interval(1s)
+        .megabytes_per_second[static_cast<size_t>(WorkClass::kBackupRead)];
+  };
+  EXPECT_GT(measure_rate(), 500);
+  node.set_foreground_rate(12'000);
+  node.set_thread_load(0.1, 20us);
+  EXPECT_GT(measure_rate(), 120);
+  node.set_thread_load(0.65, 20us);
+  EXPECT_NEAR(measure_rate(), 30, 8);
+  node.set_thread_load(0.9, 20us);
+  EXPECT_NEAR(measure_rate(), 18, 3);
 }
 
 TEST(PacedSchedulerTest, StepsGrowOnlyWithTheWaitForTheThread) {
