@@ -84,8 +84,13 @@ TEST_F(SpaceAccountTest, RetainedTrimsAreStoredAndTransferredAsRanges) {
 
 TEST_F(SpaceAccountTest, NewReplicaCostsWhatPlacementExpects) {
   const uint64_t metadata_bytes = store->get_statistics().metadata_bytes;
-  ASSERT_TRUE(store->create_replica(
-      2, 2, GroupState::make_initial({.generation = 1, .voters = {{1, 1}, {2, 2}, {3, 3}}}, 0)));
+  const Result<StoredReplica*> created = store->create_replica(
+      2, 2, GroupState::make_initial({.generation = 1, .voters = {{1, 1}, {2, 2}, {3, 3}}}, 0));
+  ASSERT_TRUE(created);
+  process.get_runtime().versions.raise_cluster_version(kNewestVersion);
+  ReplicaMetadata metadata;
+  metadata.label.wrapped_key.resize(133);  // From Vault.
+  (*created)->set_metadata(metadata);
   EXPECT_LE(store->get_statistics().metadata_bytes, metadata_bytes + kReplicaMetadataBytes);
 }
 
