@@ -1,5 +1,6 @@
 #include "backup/snapshot_reader.h"
 #include "backup/stream_import.h"
+#include "repository/read_ahead_source.h"
 #include "worker/attempt.h"
 #include "worker/backup_selection.h"
 #include "worker/stream_conversion.h"
@@ -54,15 +55,15 @@ Result<> import_backup(Attempt& attempt, const backup::Environment& environment,
             return visitor(convert_run(run, snapshot.layout.get_stored_size(snapshot.size_bytes)));
           });
     };
-    return repository::consume_runs(*reader.read_contents({0, snapshot.get_block_count()}),
-                                    visit_run)
-        .map_error([&](const Error& error) {
-          if (error.code == ErrorCode::kCorruption) {
-            attempt.result.add_damaged_backup_ids(
-                repository::format_job_id(reader.get_manifest().header.id));
-          }
-          return error;
-        });
+    const auto contents = reader.read_contents({0, snapshot.get_block_count()});
+    repository::ReadAheadSource source(*contents);
+    return repository::consume_runs(source, visit_run).map_error([&](const Error& error) {
+      if (error.code == ErrorCode::kCorruption) {
+        attempt.result.add_damaged_backup_ids(
+            repository::format_job_id(reader.get_manifest().header.id));
+      }
+      return error;
+    });
   };
   const Result<uint64_t> imported =
       backup::import_records(environment, header, produce_records, target);

@@ -3,6 +3,7 @@
 
 #include "backup/stream_import.h"
 #include "repository/layer_reader.h"
+#include "repository/read_ahead_source.h"
 #include "worker/attempt.h"
 #include "worker/standby_source.h"
 #include "worker/stream_conversion.h"
@@ -67,7 +68,8 @@ class MemberUpdate {
                                            .consistency_group = job_.standby().consistency_group(),
                                            .discards_changes = true};
     const auto source = [&](backup::RecordVisitor visitor) {
-      return visit_records(reader, visitor);
+      repository::ReadAheadSource runs(reader);
+      return visit_records(runs, visitor);
     };
     return prepare_volume(environment, destination.volume)
         .and_then([&] { return backup::import_records(environment, header_, source, destination); })
