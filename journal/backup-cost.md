@@ -1,0 +1,53 @@
+# What backups cost the guests
+
+## Problem
+
+The first full-size `bench backup` had a write p99 of 1.38 times idle during the first backup, against a target of 1.25. About 850 writes of its five minutes were late, and none of its idle phase.
+The first `backup-fleet --scale 0.15` took 50 s for 1,800 volumes of 256 KiB, and 80 ms of the worker's CPU for each.
+
+The guess was the cost of reading and encrypting the data on the nodes' threads. Most of the cost was neither.
+
+| Cause | Change |
+| --- | --- |
+| Each job made a new event loop, loaded its credential, and opened TLS connections to the manager and to each node. | A worker's thread keeps them for its next job. It drops them after a failure, an idle second or ten minutes. |
+| A transfer used the gateway's failure detector, which pings a node after 1 ms of silence. But the node queues background reads on purpose, so each waiting job sent it 1,000 pings a second. Pacing harder made no difference to them. | Transfers probe after 20 ms, as the manager does. |
+| Backup reads had a rebuild's rate: half of the thread's idle time. Only the worker's speed limited them, so the two changes above would have raised the latency. | They are a class of their own, with 330 MB/s times the square of the thread's idle share, and at least 20 MB/s. |
+
+The square keeps the added delay constant, because a queue's wait is proportional to 1 / idle share. Clones and reverts keep the former class, since a user waits for them.
+
+## Each change's gain
+
+A temporary build repeated full backups under the storm's load for each node, on 3 nodes with `nvme`, pinned to 12 cores of a VM whose other cores were compiling. It changed the variant
+every 1.2 s, in random order. Each cell is the median of 12 to 18 intervals, and about 10% of a p99 is noise. The limits were then a fixed share of the idle time. An eighth of it equals the final formula at this load, within 15%.
+
+| Run | Variant | MB/s a node | Worker's cores | Write p50, ms | p99 | p99 / suspended |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | Backups suspended | | | 0.63 | 1.22 | |
+| | Before | 103 | 2.7 | 0.83 | 2.38 | 1.94 |
+| | Connections kept, no polling | 108 | 2.4 | 0.78 | 1.71 | 1.40 |
+| | Also an eighth of the idle time | 24 | 2.4 | 0.74 | 1.83 | 1.49 |
+| 2 | Backups suspended | | | 0.64 | 1.14 | |
+| | Before | 111 | 2.8 | 0.78 | 1.64 | 1.44 |
+| | Connections kept, no polling, probes after 20 ms | 132 | 1.3 | 0.76 | 1.56 | 1.37 |
+| | **Also an eighth of the idle time** | 34 | 0.38 | 0.68 | 1.19 | 1.05 |
+| | The same, and replies wait for an idle thread | 36 | 0.38 | 0.66 | 1.30 | 1.14 |
+| | That with a quarter | 60 | 0.61 | 0.69 | 1.44 | 1.27 |
+| | That with a sixteenth | 19 | 0.30 | 0.64 | 1.23 | 1.08 |
+
+The last row of run 1 revealed the pings: a quarter of the rate, and the same CPU and latency. Sending the replies from an idle iteration, as [a rebuild does](idle-priority.md), gained nothing
+above the noise, and was not kept. Kept connections and no polling were not measured apart.
+
+In `backup-fleet --scale 0.15` on 15 nodes of a saturated machine, those two took the full backup from 50 and 52 s to 4.5 s. The worker's CPU time fell from 146 and 132 s to 5.4 s.
+
+**The price** is the rate under load. An export or a backup gets about 35 MB/s from each node at the storm's load, and at most 330 MB/s at any load. Without load nothing changes.
+
+## Restores
+
+A restore reached 83% of the speed of `snapshot import`. It read 4 MiB from the repository, wrote them as one request, and ran no event loop while it read the next. Another thread now reads and verifies
+ahead, and the requests have 1 MiB, as an import's do.
+
+A restore writes through the gateway's [dispatcher](dispatcher.md), so it yields as a guest that copies a file does. It is no background work of the nodes, and each of a worker's jobs has a window of its own.
+
+## Not built
+
+An incremental backup sends one request for each run of changed blocks. A request for all of a range's changes would save messages, but needs a new field on the wire.
