@@ -55,7 +55,10 @@ class Channel {
   };
 
   void receive_bytes(std::span<const std::byte> bytes);
-  Result<> record_peer_versions();
+  // For Connection::Handlers::decode_input.
+  auto make_input_decoder();
+  void receive_message(Message&& message, SenderVersions sender);
+  Result<> record_peer_versions(SenderVersions peer);
   void refuse_peer(Error error);
   void close_with_error(Error error);
 
