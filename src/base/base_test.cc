@@ -1,10 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <bitset>
-#include <future>
-#include <thread>
 
-#include "base/buffer.h"
 #include "base/callback.h"
 #include "base/codec.h"
 #include "base/histogram.h"
@@ -122,37 +119,6 @@ TEST(LatencyHistogramTest, BoundsQuantilesAfterMerge) {
   for (const double quantile : {0.25, 0.5, 0.99}) {
     EXPECT_GE(histograms[0].get_quantile(quantile), quantile * 1s);
     EXPECT_LE(histograms[0].get_quantile(quantile), quantile * 1016ms);
-  }
-}
-
-TEST(BufferTest, MemoryThatAnotherThreadReleasesReturnsToItsPool) {
-  constexpr size_t kSize = 1 << 20;
-  Buffer buffer = Buffer::allocate_zeroed(kSize);
-  [[maybe_unused]] const std::byte* const data = buffer.data();
-  std::thread([&] {
-    buffer = {};
-    buffer = Buffer::allocate_zeroed(kSize);  // It outlives this thread's pool.
-  }).join();
-#ifndef __SANITIZE_ADDRESS__  // There the pool reuses nothing.
-  EXPECT_NE(buffer.data(), data);
-  EXPECT_EQ(Buffer::allocate(kSize).data(), data);
-#endif
-  EXPECT_EQ(buffer.data()[kSize - 1], std::byte{0});
-}
-
-TEST(BufferTest, PoolReusesNoMemoryThatAnotherThreadStillReads) {
-  std::future<void> reader;
-  for (int round = 0; round < 200; ++round) {
-    std::vector<Buffer> buffers(50);
-    for (Buffer& buffer : buffers) {
-      buffer = Buffer::allocate(1);
-      buffer.data()[0] = static_cast<std::byte>(round);
-    }
-    reader = std::async(std::launch::async, [round, buffers = std::move(buffers)]() mutable {
-      for (Buffer& buffer : buffers) {
-        EXPECT_EQ(std::exchange(buffer, {}).data()[0], static_cast<std::byte>(round));
-      }
-    });
   }
 }
 

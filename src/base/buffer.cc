@@ -2,9 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <bit>
-#include <memory>
 #include <new>
 #include <vector>
 
@@ -29,12 +27,8 @@ class Buffer::Pool {
   }
 
   ~Pool() {
-    returns_->is_closed = true;
-    destroy_returns(*returns_);
     for (const auto& free_list : free_lists_) {
-      for (const PooledAllocation* allocation : free_list) {
-        delete allocation;
-      }
+      std::ranges::for_each(free_list, destroy_allocation);
     }
   }
 
@@ -43,10 +37,8 @@ class Buffer::Pool {
     auto& free_list = free_lists_.at(size_class);
     used_buffer_bytes += kAlignment << size_class;
     if (free_list.empty()) {
-      collect_returns();
-    }
-    if (free_list.empty()) {
-      return new PooledAllocation(size_class, returns_);
+      void* memory = operator new(kAlignment << size_class, std::align_val_t{kAlignment});
+      return new Allocation{static_cast<std::byte*>(memory), 1, size_class};
     }
     Allocation* allocation = free_list.back();
     free_list.pop_back();
@@ -55,11 +47,15 @@ class Buffer::Pool {
     return allocation;
   }
 
-  void release(Allocation* released) {
-    auto* const allocation = static_cast<PooledAllocation*>(released);
-    used_buffer_bytes -= allocation->get_capacity();
-    allocation->returns == returns_ ? add_free_allocation(allocation)
-                                    : return_allocation(allocation);
+  void release(Allocation* allocation) {
+    const size_t capacity = kAlignment << allocation->size_class;
+    used_buffer_bytes -= capacity;
+    if (free_bytes_ + capacity > kMaxFreeBytes) {
+      destroy_allocation(allocation);
+      return;
+    }
+    free_bytes_ += capacity;
+    free_lists_[allocation->size_class].push_back(allocation);
   }
 
  private:
@@ -69,71 +65,13 @@ class Buffer::Pool {
   static constexpr size_t kMaxFreeBytes = size_t{32} << 20;
 #endif
 
-  struct PooledAllocation;
-  // A lock-free stack of the allocations that other threads have released. It outlives its pool.
-  struct alignas(64) ReturnStack {
-    std::atomic<PooledAllocation*> top = nullptr;
-    std::atomic<size_t> size_bytes = 0;
-    std::atomic<bool> is_closed = false;
-  };
-  struct PooledAllocation : Allocation {
-    PooledAllocation(uint32_t size_class, std::shared_ptr<ReturnStack> returns)
-        : Allocation{static_cast<std::byte*>(operator new(kAlignment << size_class,
-                                                          std::align_val_t{kAlignment})),
-                     1, size_class},
-          returns(std::move(returns)) {}
-    PooledAllocation(const PooledAllocation&) = delete;
-    PooledAllocation& operator=(const PooledAllocation&) = delete;
-    ~PooledAllocation() { operator delete(memory, std::align_val_t{kAlignment}); }
-
-    size_t get_capacity() const { return kAlignment << size_class; }
-
-    std::shared_ptr<ReturnStack> returns;  // Of the pool that has allocated it.
-    PooledAllocation* next = nullptr;
-  };
-
-  void add_free_allocation(PooledAllocation* allocation) {
-    if (free_bytes_ + allocation->get_capacity() > kMaxFreeBytes) {
-      delete allocation;
-      return;
-    }
-    free_bytes_ += allocation->get_capacity();
-    free_lists_[allocation->size_class].push_back(allocation);
+  static void destroy_allocation(Allocation* allocation) {
+    operator delete(allocation->memory, std::align_val_t{kAlignment});
+    delete allocation;
   }
 
-  static void return_allocation(PooledAllocation* allocation) {
-    const std::shared_ptr<ReturnStack> returns = allocation->returns;
-    if (returns->size_bytes + allocation->get_capacity() > kMaxFreeBytes) {
-      delete allocation;
-      return;
-    }
-    returns->size_bytes += allocation->get_capacity();
-    allocation->next = returns->top;
-    while (!returns->top.compare_exchange_weak(allocation->next, allocation)) {
-    }
-    if (returns->is_closed) {
-      destroy_returns(*returns);
-    }
-  }
-
-  void collect_returns() {
-    size_t size_bytes = 0;
-    for (PooledAllocation* next = returns_->top.exchange(nullptr); next != nullptr;) {
-      size_bytes += next->get_capacity();
-      add_free_allocation(std::exchange(next, next->next));
-    }
-    returns_->size_bytes -= size_bytes;
-  }
-
-  static void destroy_returns(ReturnStack& returns) {
-    for (PooledAllocation* next = returns.top.exchange(nullptr); next != nullptr;) {
-      delete std::exchange(next, next->next);
-    }
-  }
-
-  std::array<std::vector<PooledAllocation*>, 24> free_lists_;
+  std::array<std::vector<Allocation*>, 24> free_lists_;
   size_t free_bytes_ = 0;
-  std::shared_ptr<ReturnStack> returns_ = std::make_shared<ReturnStack>();
 };
 
 Buffer Buffer::allocate(size_t size) {

@@ -8,8 +8,7 @@
 namespace steadydisk {
 
 // A reference-counted view of pooled memory. Copies share the bytes, so a holder must not modify
-// them after it has passed a copy on. All references to one allocation are on one thread. They
-// may move to another together, which then returns the memory to the first thread's pool.
+// them after it has passed a copy on. All references to one allocation stay on one thread.
 class Buffer {
  public:
   static constexpr size_t kAlignment = 4096;

@@ -4,7 +4,7 @@
 
 namespace steadydisk {
 
-// The memory of the Buffers that this thread has allocated, less that of those it has released.
+// The memory of this thread's Buffers that are in use.
 size_t get_used_buffer_bytes();
 
 }  // namespace steadydisk

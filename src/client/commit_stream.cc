@@ -7,7 +7,6 @@
 
 #include "base/backoff.h"
 #include "base/check.h"
-#include "base/knob.h"
 #include "base/rare_path.h"
 
 namespace steadydisk {
@@ -98,14 +97,6 @@ void CommitStream::start_attempt() {
 }
 
 void CommitStream::send_operations() {
-  // A busy stream never closes its exchange. It drains it once, since two connections can reorder.
-  if (knob('m') == 0) //TEMP
-  if (exchange_.can_offload()) {
-    if (sent_count_ > 0) {
-      return;
-    }
-    exchange_.open(target_.node_id);
-  }
   const LogPosition required_position = std::max(watermark_, secured_position_);
   while (sent_count_ < std::min(operations_.size(), window_size_) &&
          (sent_count_ == 0 ||

@@ -18,11 +18,7 @@ class RecentRate {
     update_time_ = now;
   }
   double get_rate(Instant now) const {
-    const double exponent = (update_time_ - now) / time_constant_;
-    // Most updates of a busy flow are this close, and the series' relative error is below 1e-13.
-    return rate_ * (std::abs(exponent) < 1e-3
-                        ? 1 + exponent * (1 + exponent * (0.5 + exponent * (1.0 / 6)))
-                        : std::exp(exponent));
+    return rate_ * std::exp((update_time_ - now) / time_constant_);
   }
   bool is_negative() const { return rate_ < 0; }
 

@@ -79,7 +79,7 @@ Result<> DaemonProcess::start_network_threads(size_t thread_count, const DaemonS
     return threaded_network_->should_offload_replies();
   }));
   network_threads.pop_back();
-  threaded_network_.emplace(*loop_, network_threads);
+  threaded_network_.emplace(*loop_, std::move(network_threads));
   return {};
 }
 

@@ -167,7 +167,6 @@ Result<ExclusiveResources> inherit_resources(reload::Successor& successor,
 
 // The offloaded work about equals what the main thread keeps. See journal/gateway-threads.md.
 uint64_t get_default_network_thread_count() {
-  if (getenv("GW_THREADS")) return atoi(getenv("GW_THREADS")); //TEMP
   cpu_set_t cpus{};
   sched_getaffinity(0, sizeof(cpus), &cpus);
   return std::min(CPU_COUNT(&cpus) / 4, 2);

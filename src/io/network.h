@@ -29,9 +29,6 @@ class Connection {
     Callback<> on_drain;
     // Optional, and only for the transport below TLS. Called when connect() has succeeded.
     Callback<> on_connect;
-    // Optional. A connection that receives on another thread calls it there instead of on_data. A
-    // result other than null runs on the owner's thread, as a handler does.
-    absl::AnyInvocable<Callback<>(std::span<const std::byte>)> decode_input;
   };
 
   virtual ~Connection() = default;

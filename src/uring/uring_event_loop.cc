@@ -7,8 +7,6 @@
 #include <atomic>
 #include <csignal>
 
-#include "base/knob.h"
-#include "io/frozen_clock.h"
 #include "posix/descriptor.h"
 #include "uring/ring.h"
 
@@ -90,10 +88,6 @@ Instant UringEventLoop::get_time() const {
   constexpr uint64_t kMaxAgeCycles = 4096;
   thread_local uint64_t cached_cycle_count = 0;
   thread_local Instant cached_time;
-  if (knob('f') == 0) //TEMP
-  if (FrozenClock::is_active()) {
-    return cached_time;
-  }
   if (const uint64_t count = __builtin_ia32_rdtsc(); count - cached_cycle_count >= kMaxAgeCycles) {
     cached_cycle_count = count;
     cached_time = std::chrono::steady_clock::now();
@@ -111,7 +105,7 @@ void UringEventLoop::post(Callback<> callback) {
   while (!last_posted_.compare_exchange_weak(previous, posted)) {
     posted->previous = previous;
   }
-  if (previous == nullptr && (is_sleeping_ || knob('w') > 0)) {
+  if (previous == nullptr) {
     eventfd_write(wake_descriptor_, 1);
   }
   --running_post_count_;
@@ -132,6 +126,7 @@ void UringEventLoop::read_wake_descriptor() {
     if (handles_signals_ && has_termination_signal.exchange(false)) {
       stop();
     }
+    collect_posted_callbacks();
   });
   io_uring_prep_read(entry, wake_descriptor_, &wake_count_, sizeof(wake_count_), 0);
 }
@@ -148,9 +143,6 @@ void UringEventLoop::run() {
     const Instant due_time = std::min(wake_time, timers_.get_next_deadline());
     get_stall_detector().begin_iteration(due_time);
     ring_->deliver_completions();
-    if (has_posted_callbacks()) {
-      collect_posted_callbacks();
-    }
     run_callbacks(completions_);
     run_expired_timers(start_time);
     while (!deferred_.empty()) {
@@ -171,7 +163,7 @@ Instant UringEventLoop::wait_for_events() {
   const Instant now = get_time();
   const Instant deadline = std::clamp(timers_.get_next_deadline(), now, now + kMaxSleep);
   if (deadline == now || is_stop_requested_ || !completions_.empty() || !deferred_.empty() ||
-      !submissions_.empty() || has_posted_callbacks()) {
+      !submissions_.empty()) {
     ring_->submit_and_wait(0s);
     return now;
   }
@@ -189,15 +181,9 @@ Instant UringEventLoop::wait_for_events() {
     poll_for_events(now, deadline);
   }
   const Instant poll_end_time = get_time();
-  const bool has_events = ring_->has_pending_events() || has_posted_callbacks();
-  if (!has_events) {
-    // post() sets the queue and then reads the flag, so either it or this sees the other.
-    is_sleeping_ = true;
-    ring_->submit_and_wait(has_posted_callbacks() ? 0s : deadline - poll_end_time);
-    is_sleeping_ = false;
-  } else if (!ring_->has_completions() &&
-             (ring_->has_pending_events() || ring_->has_queued_entries())) {
-    ring_->submit_and_wait(0s);
+  const bool has_events = ring_->has_pending_events();
+  if (!ring_->has_completions()) {
+    ring_->submit_and_wait(deadline - poll_end_time);
   }
   const Instant end_time = get_time();
   poll_policy_.record_wait(end_time - now);
@@ -209,7 +195,7 @@ void UringEventLoop::poll_for_events(Instant start_time, Instant deadline) {
     ring_->submit_and_wait(0s);
   }
   Instant now = get_time();
-  while (!ring_->has_pending_events() && !has_posted_callbacks() && now < deadline &&
+  while (!ring_->has_pending_events() && now < deadline &&
          poll_policy_.should_poll(start_time, now)) {
     sched_yield();  // The thread that would produce the event may need this core.
     const Instant yield_time = std::exchange(now, get_time());
@@ -218,7 +204,7 @@ void UringEventLoop::poll_for_events(Instant start_time, Instant deadline) {
 }
 
 void UringEventLoop::run_expired_timers(Instant now) {
-  if (timers_.get_next_deadline() < now - kLateTimerThreshold && (ring_->has_pending_events() || has_posted_callbacks()) &&
+  if (timers_.get_next_deadline() < now - kLateTimerThreshold && ring_->has_pending_events() &&
       timer_postponement_count_++ < kMaxTimerPostponements) {
     return;
   }

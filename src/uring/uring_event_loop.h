@@ -81,7 +81,6 @@ class UringEventLoop final : public EventLoop {
   void run_expired_timers(Instant now);
   void run_callbacks(std::vector<Callback<>>& queue);
   void read_wake_descriptor();
-  bool has_posted_callbacks() const { return last_posted_ != nullptr; }
   void collect_posted_callbacks();
 
   EventLoopOptions options_;
@@ -100,9 +99,7 @@ class UringEventLoop final : public EventLoop {
 
   int wake_descriptor_;  // An eventfd.
   uint64_t wake_count_ = 0;
-  // Other threads write this cache line.
-  alignas(64) std::atomic<PostedCallback*> last_posted_ = nullptr;
-  std::atomic<bool> is_sleeping_ = false;  // Only then does post() write the eventfd.
+  std::atomic<PostedCallback*> last_posted_ = nullptr;
   std::atomic<int> running_post_count_ = 0;
 };
 

@@ -1,9 +1,6 @@
 #include "wire/channel.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <map>
-#include <vector>
 
 #include "io/throttled_warning.h"
 
@@ -12,53 +9,7 @@ namespace {
 
 const VersionState kInitialVersions;
 
-struct ParsedFrame {
-  Message message;
-  SenderVersions sender;
-};
-
-// The owner's thread then never loads the data into its cache.
-void verify_read_data(Message& message) {
-  if (auto* reply = std::get_if<ReadReply>(&message)) {
-    reply->is_data_verified = reply->data.size() % kBlockSize == 0 &&
-                              reply->checksums == compute_block_checksums(reply->data);
-  }
-}
-
 }  // namespace
-
-// Only the callbacks that the decoder returns use `this`.
-auto Channel::make_input_decoder() {
-  return [this, parser = FrameParser(),
-          is_failed = false](std::span<const std::byte> bytes) mutable -> Callback<> {
-    absl::InlinedVector<ParsedFrame, 1> frames;
-    Result<bool> is_complete = false;
-    while (!is_failed && !bytes.empty()) {
-      Message message;
-      is_complete = parser.parse_message(bytes, message);
-      is_failed = !is_complete;
-      if (is_complete.value_or(false)) {
-        verify_read_data(message);
-        frames.push_back({std::move(message), parser.get_sender_versions()});
-      }
-    }
-    if (frames.empty() && is_complete) {
-      return nullptr;
-    }
-    return [this, frames = std::move(frames), result = std::move(is_complete)]() mutable {
-      prefetch_bytes(reinterpret_cast<uintptr_t>(frames.data()), frames.size() * sizeof(ParsedFrame));
-      const std::shared_ptr<SharedState> state = state_;
-      for (ParsedFrame& frame : frames) {
-        if (state->is_open && !version_error_) {
-          receive_message(std::move(frame.message), frame.sender);
-        }
-      }
-      if (!result && state->is_open && !version_error_) {
-        refuse_peer(std::move(result.error()));
-      }
-    };
-  };
-}
 
 Channel::Channel(std::unique_ptr<Connection> connection, Handlers handlers)
     : Channel(std::move(connection), std::move(handlers), kInitialVersions) {}
@@ -82,7 +33,6 @@ Channel::Channel(std::unique_ptr<Connection> connection, Handlers handlers,
               close_with_error(*version_error_);
             }
           },
-      .decode_input = getenv("GW_NODECODE") ? nullptr : decltype(Connection::Handlers::decode_input)(make_input_decoder()), //TEMP
   });
 }
 
@@ -113,26 +63,19 @@ void Channel::receive_bytes(std::span<const std::byte> bytes) {
   while (state->is_open && !version_error_ && !bytes.empty()) {
     Message message;
     Result<bool> is_complete = parser_.parse_message(bytes, message);
+    if (is_complete.value_or(false) && !std::holds_alternative<ControlFrame>(message)) {
+      is_complete = record_peer_versions().map([] { return true; });
+    }
     if (!is_complete) {
       refuse_peer(std::move(is_complete.error()));
     } else if (*is_complete) {
-      receive_message(std::move(message), parser_.get_sender_versions());
+      state->handlers.on_message(std::move(message));
     }
   }
 }
 
-// The caller shares `state_`.
-void Channel::receive_message(Message&& message, SenderVersions sender) {
-  if (!std::holds_alternative<ControlFrame>(message)) {
-    if (Result<> recorded = record_peer_versions(sender); !recorded) {
-      refuse_peer(std::move(recorded.error()));
-      return;
-    }
-  }
-  state_->handlers.on_message(std::move(message));
-}
-
-Result<> Channel::record_peer_versions(SenderVersions peer) {
+Result<> Channel::record_peer_versions() {
+  const SenderVersions peer = parser_.get_sender_versions();
   const FormatVersion common_version =
       std::clamp(peer.supported_version, kOldestVersion, versions_.get_supported_version());
   const FormatVersion cluster_version =

@@ -55,10 +55,7 @@ class Channel {
   };
 
   void receive_bytes(std::span<const std::byte> bytes);
-  // For Connection::Handlers::decode_input.
-  auto make_input_decoder();
-  void receive_message(Message&& message, SenderVersions sender);
-  Result<> record_peer_versions(SenderVersions peer);
+  Result<> record_peer_versions();
   void refuse_peer(Error error);
   void close_with_error(Error error);
 

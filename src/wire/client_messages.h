@@ -171,7 +171,6 @@ struct ReadReply {
   // kData only. Both are empty if every block reads as zero.
   ChecksumList checksums;
   Buffer data;
-  bool is_data_verified = false;  // Never sent. The receiver has found that `checksums` match.
 
   STEADYDISK_FIELDS(group_id, member_id, request_id, kind, position, snapshot_epoch,
                     device_delay_us, allocated_blocks, changes, uncopied_blocks, lost_position,

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "simio/simulated_process.h"
-#include "simio/simulated_thread.h"
 #include "wire/dialer.h"
 
 namespace steadydisk {
@@ -53,45 +52,6 @@ TEST(FrameTest, AllowsLargePayloadOnlyInControlFrame) {
   const Buffer payload = Buffer::allocate_zeroed(kMaxDataPayloadBytes + 1);
   EXPECT_FALSE(parse_first_message(encode_whole_frame(ReadReply{.data = payload})).has_value());
   EXPECT_TRUE(parse_first_message(encode_whole_frame(ControlFrame{payload})).value());
-}
-
-TEST(ChannelTest, NetworkThreadVerifiesReadDataAndReportsAMalformedFrameLast) {
-  SimulatedWorld world;
-  SimulatedProcess client(world, "client");
-  SimulatedProcess server(world, "server");
-  std::unique_ptr<Connection> accepted;
-  const auto listener = server.listen("server:1", [&](auto connection) {
-    accepted = std::move(connection);
-    accepted->start({.on_data = [](auto) {}, .on_close = [](const Error&) {}});
-    const Buffer data = Buffer::allocate_zeroed(2 * kBlockSize);
-    const ReadReply valid{.checksums = compute_block_checksums(data), .data = data};
-    ReadReply corrupt = valid;
-    corrupt.checksums.back() ^= 1;
-    corrupt.is_data_verified = true;
-    ReadReply truncated = valid;
-    truncated.data = data.get_slice(0, data.size() - 1);
-    std::vector<std::byte> malformed = encode_whole_frame(valid);
-    malformed[sizeof(FrameHeader)] ^= std::byte{1};
-    for (const ReadReply& reply : {valid, corrupt, truncated}) {
-      accepted->send(encode_whole_frame(reply));
-    }
-    accepted->send(malformed);
-    accepted->send(encode_whole_frame(valid));
-  });
-  SimulatedNetworkThreads threads(client, client, 1, {});
-  std::vector<std::string> events;
-  const Channel channel(
-      threads.network.connect("server:1"),
-      {.on_message =
-           [&](Message&& message) {
-             events.emplace_back(std::get<ReadReply>(message).is_data_verified ? "yes" : "no");
-           },
-       .on_close = [&](const Error& error) {
-         EXPECT_EQ(error.code, ErrorCode::kCorruption);
-         events.emplace_back("closed");
-       }});
-  world.run_for(1s);
-  EXPECT_EQ(events, (std::vector<std::string>{"yes", "no", "no", "closed"}));
 }
 
 TEST(DialerTest, DelaysRetriesThenSendsHelloFirst) {

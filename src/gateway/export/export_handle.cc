@@ -7,7 +7,6 @@
 
 #include "gateway/export/name_checker.h"
 #include "group/layout.h"
-#include "io/frozen_clock.h"
 #include "volume/request_validation.h"
 
 namespace steadydisk {
@@ -264,7 +263,6 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   }
   void submit_request(uint64_t offset, uint64_t size, VolumeRequest&& request,
                       const IoOptions& options) {
-    const FrozenClock frozen_clock(session_->context_.pool.get_runtime().loop);
     request.client = &lifetime_;
     if (const std::optional<RequestViolation> violation = find_request_violation(
             {get_size(), is_read_only()}, get_io_kind(request), offset, size)) {

@@ -344,7 +344,7 @@ bool GroupRead::is_reply_valid(const ReadReply& reply) const {
   }
   return reply.kind == kind_ &&
          (reply.data.empty() || reply.data.size() == size_t{blocks_.count} * kBlockSize) &&
-         (reply.is_data_verified || reply.checksums == compute_block_checksums(reply.data));
+         reply.checksums == compute_block_checksums(reply.data);
 }
 
 // The first source's replies to other reads may have reported a stall since this read was sent.
