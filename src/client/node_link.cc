@@ -19,6 +19,16 @@ constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 constexpr uint64_t kUnsampledToken = Duration::max().count();  // Its reply is no latency sample.
 constexpr size_t kPaddingBytes = 8 << 10;                      // A database page.
 
+// Of a request and its reply.
+size_t get_transfer_bytes(const Message& request) {
+  if (const auto* read = std::get_if<ReadRequest>(&request)) {
+    return read->kind == ReadRequest::Kind::kData ? size_t{read->blocks.count} * kBlockSize : 0;
+  }
+  const auto* commit = std::get_if<CommitRequest>(&request);
+  const auto* mutation = commit != nullptr ? std::get_if<Mutation>(&commit->operation) : nullptr;
+  return mutation != nullptr ? mutation->data.size() : 0;
+}
+
 }  // namespace
 
 NodeLink::NodeLink(NodePool& pool, NodeId node_id)
@@ -183,6 +193,9 @@ void NodeLink::probe_reference_node() {
 }
 
 bool NodeLink::send_request(NodeConnection& connection, const Message& message) {
+  if (ThreadedNetwork* const network = pool_.runtime_.threaded_network) {
+    network->record_transfer(get_transfer_bytes(message));
+  }
   send_probe(pool_.get_time(), estimate_.is_slow() ? kUnusedSamplingInterval : kSamplingInterval);
   return send_message(connection, message);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 
+#include "client/commit_stream.h"
 #include "client/fake_nodes.h"
 #include "client/node_pool.h"
 #include "simio/expected_failure.h"
@@ -85,11 +86,13 @@ TEST_F(LightlyLoadedLinkTest, UsesAThreadOnlyWhileTheLoopIsBusy) {
 class OffloadPolicyTest : public testing::Test {
  protected:
   // Runs iterations of 1 ms. Returns how many kinds of work are then offloaded.
-  int run_load(Duration duration, int requests_per_iteration, int busy_percent) {
+  int run_load(Duration duration, int requests_per_iteration, int busy_percent,
+               size_t request_bytes = 0) {
     for (const Instant end_time = now + duration; now < end_time;) {
       now += 1ms;
       process.get_stall_detector().record_iteration(now - busy_percent * 10us, now);
       for (int index = 0; index < requests_per_iteration; ++index) {
+        threads.network.record_transfer(request_bytes);
         threads.network.should_offload();
       }
     }
@@ -119,6 +122,44 @@ TEST_F(OffloadPolicyTest, ReactsSoonerAtAHighRequestRate) {
   EXPECT_EQ(run_load(5ms, 10, 100), 0);
   EXPECT_EQ(run_load(5ms, 10, 50), 0);
   EXPECT_EQ(run_load(4ms, 150, 100), 2);
+}
+
+TEST_F(OffloadPolicyTest, OffloadsAHighByteRateBelowSaturation) {
+  EXPECT_EQ(run_load(100ms, 5, 60, 64 << 10), 0);
+  EXPECT_EQ(run_load(20ms, 10, 60, 64 << 10), 1);
+  EXPECT_EQ(run_load(100ms, 5, 20, 64 << 10), 1);
+  EXPECT_EQ(run_load(20ms, 2, 20, 64 << 10), 0);
+}
+
+TEST_F(LightlyLoadedLinkTest, CommitStreamThatIsNeverEmptyMovesToAThread) {
+  struct : CommitStream::Observer {
+    void handle_fenced(AttachmentEpoch /*attachment*/) override {}
+  } observer;
+  nodes.device_delays[1] = 500us;
+  CommitStream stream(pool, 1, {{1, 1}}, 100ms, observer);
+  const Buffer data = Buffer::allocate_zeroed(size_t{16} * kBlockSize);
+  uint64_t sequence = 0;
+  size_t request_count = 0;
+  nodes.find_refusal = [&](NodeId, const Message&) {
+    ++request_count;
+    return std::nullopt;
+  };
+  const std::function<void()> submit_write = [&] {
+    if (sequence < 2000) {
+      stream.submit(Mutation{.kind = Mutation::Kind::kWrite,
+                             .sequence = ++sequence,
+                             .blocks = {0, 16},
+                             .data = data},
+                    [&](const CommitReply&, const Result<>&) { submit_write(); });
+    }
+  };
+  for (int index = 0; index < 16; ++index) {
+    process.post_completion(index * 40us, submit_write);
+  }
+  world.run_for(2s);
+  EXPECT_EQ(nodes.groups[1].mutations.size(), sequence);
+  EXPECT_GT(thread.get_callback_count(), 200);
+  EXPECT_LT(request_count, sequence + 100);
 }
 
 TEST_F(ThreadedLinkTest, IdleThreadRunsNothing) {

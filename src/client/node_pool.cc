@@ -66,6 +66,10 @@ void Exchange::close() {
   }
 }
 
+bool Exchange::can_offload() {
+  return connection_ == &link_->direct_ && &link_->select_connection() != connection_;
+}
+
 const std::shared_ptr<const DirectoryDigest>& Exchange::get_directory_digest() const {
   return connection_->directory_digest;
 }

@@ -117,6 +117,8 @@ class Exchange {
   void open(NodeId node_id);
   void close();
   bool is_open() const { return link_ != nullptr; }
+  // True if open() would now move this open exchange to a network thread.
+  bool can_offload();
 
   // The last one on the exchange's connection, or else one that has only the dialed address.
   // The exchange must be open.

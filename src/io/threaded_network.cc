@@ -183,7 +183,7 @@ std::unique_ptr<Connection> ThreadedNetwork::connect(const std::string& address)
 bool ThreadedNetwork::should_offload() {
   ++window_request_count_;
   update_offloading();
-  return is_offloading_;
+  return is_offloading_ || is_byte_rate_high_;
 }
 
 bool ThreadedNetwork::should_offload_replies() {
@@ -208,7 +208,10 @@ void ThreadedNetwork::update_offloading() {
       is_offloading_replies_ = is_offloading_ && is_saturated;
     } else {
       is_offloading_ = is_saturated;
+      is_offloading_replies_ = is_saturated && is_byte_rate_high_;
     }
+    is_byte_rate_high_ = static_cast<double>(std::exchange(window_bytes_, 0)) / (elapsed / 1.0s) >=
+                         thresholds_.start_bytes_per_second / (is_byte_rate_high_ ? 2 : 1);
     window_start_time_ += elapsed;
     window_start_busy_time_ += busy_time;
     window_request_count_ = 0;

@@ -18,6 +18,9 @@ struct NetworkThread {
 struct OffloadThresholds {
   double start_utilization = 0.97;
   double stop_utilization = 0.75;
+  // A client that waits for its replies alternates with the loop, and so never saturates it. This
+  // rate costs the loop a quarter of a core in TLS and TCP. Offloading ends below half of it.
+  double start_bytes_per_second = 400e6;
 };
 
 // Opens connections whose system calls and TLS run on other threads. Their methods and handlers
@@ -38,6 +41,8 @@ class ThreadedNetwork final : public Network {
                       address);
   }
 
+  // Call it with the payload size of each request or its expected reply.
+  void record_transfer(size_t size_bytes) { window_bytes_ += size_bytes; }
   // True while `loop` is so busy that a request gains more than the two thread hops cost.
   // Call it once for each request.
   bool should_offload();
@@ -53,7 +58,9 @@ class ThreadedNetwork final : public Network {
   size_t connection_count_ = 0;
   bool is_offloading_ = false;
   bool is_offloading_replies_ = false;
+  bool is_byte_rate_high_ = false;
   size_t window_request_count_ = 0;
+  size_t window_bytes_ = 0;
   Instant window_start_time_ = loop_.get_time();
   Duration window_start_busy_time_ = loop_.get_stall_detector().get_busy_time();
 };
