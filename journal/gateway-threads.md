@@ -145,3 +145,77 @@ still stay behind.
 
 Before this pass, one run each on 32 Zen 3 cores gave a write p50 / p99 of 3.4 / 192 ms in `burst` and 4.8 / 7.8 s in `hot`. **Neither was run
 afterwards,** nor were `speed` or a lightly loaded disk, so all three targets count as missed. Polling of vhost-user queues was not built.
+
+## Third pass
+
+All figures are from the release build with TLS on 32 otherwise idle Zen 3 cores, with 12 nodes on tmpfs. **Each is one run.** They come from a
+prototype that had every change below, and switched each at run time. `bench load` verified every read; the 1 MiB runs used fio, which did not.
+
+### The policy missed clients that wait
+
+A closed loop of 1 MiB requests, or of a vhost-user queue, alternates with the gateway. The loop then stays below 97% although it limits the rate, so it
+never offloaded. And a commit stream that never empties kept its first connection for ever. A gateway now also offloads from 400 MB/s until
+200 MB/s, and a stream drains once to move. The storm's gateways average 123 MB/s.
+
+| One disk | Before | Both changes | And 4 network threads |
+| --- | --- | --- | --- |
+| 1 MiB writes at depth 16, MiB/s | 685 | 941 | 1,260 |
+| 1 MiB reads at depth 16, MiB/s | 2,268 | 1,983 | 3,659 |
+| vhost-user, 8 KiB at depth 128, IOPS | 102,000 | 128,700 | 121,900 |
+| NBD, 8 KiB at depth 256, IOPS | | 144,300 | 139,500 |
+
+The two changes were not separated for these workloads. The reads gained nothing in this run, although forced offloading had gained 26 to 68% on a
+busy machine. Two network threads are the limit for 1 MiB requests. The default stays at two, because four were not run in `storm` or `overload`,
+whose gateways have three cores or share them. A host with spare cores and large requests should set `network_threads = 4`.
+
+### Less work on the main thread gained almost nothing
+
+A profile on a busy machine had 21% in `memmove`, 4% in the request queue's scans, 3% in clock reads, and about 4% in eventfd wake-ups. Variants
+alternated every 120 ms. Thousands of IOPS, as the median of about nine intervals, with one change left out at a time:
+
+| | One disk, depth 256 | 12 disks, depth 32 |
+| --- | --- | --- |
+| All changes | 152 | 160 |
+| Without a clock that is frozen during each reply and submission | 142 | 164 |
+| Without one post for all of a thread's connections | 148 | 163 |
+| Without `post` skipping the eventfd while the loop is awake | 146 | 164 |
+| Without skipping the scans of `select_request` | 150 | 169 |
+| Without moving a busy commit stream | 157 | 165 |
+| Without the byte rate | 146 | 153 |
+| Without all six | 155 | 157 |
+| Without the reply thread of the second pass | 132 | 150 |
+
+Leaving out all six costs nothing, so the single rows are noise of about 5%. The guess that the main thread's small cross-thread costs add up to 20%
+was wrong, or another thread limits the rate as soon as they fall.
+
+Parsing frames and verifying checksums on the network threads cut `memmove` from 19 to 9% of the main thread. In consecutive runs it raised one disk from
+136,000 to 144,000 IOPS, and 1 MiB reads from 1,857 to 2,072 MiB/s. That is near the noise, and it needs `Buffer`s that cross threads.
+
+The first four rows and the parsing were not kept. The commit that adds `io/thread_relay.cc` has the prototype with its switches, except for the
+dispatcher's and the scans, and the next one removes it.
+
+### `hot` and `burst` were limited by the dispatch window
+
+The gateway can serve 150,000 IOPS, yet both scenarios queued for seconds at 100,000. A flow that once falls behind becomes an excess flow, and may then keep
+only 4.5 reads queued. The devices' jitter alone counts as more than that, so the flow never catches up. Phases of 10 s instead of 30; write p50 / p99 in ms:
+
+| | `hot`, the disk | Its others' p99 / idle | `burst`, in the bursts |
+| --- | --- | --- | --- |
+| The window as it was | 1,280 / 2,400 | 1.33 | 2.1 / 120 |
+| Excess flows keep the factor of 8 for their groups; three network threads | 1.1 / 2.8 | 1.29 | |
+| That factor, 0.3 ms more tolerated delay, and replies offloaded by the byte rate | 1.4 / 8.9 | 1.43 | 1.5 / 14.8 |
+| The same with 1 ms | 1.05 / 2.5 | 1.35 | |
+| The same, and always offloaded | | | 1.7 / 5.7 |
+
+[base-load.md](base-load.md) has the rule that the dispatcher uses now. Offloading always costs 9 more cores in `burst`'s idle phase, and was not kept.
+
+### The missed targets
+
+| Target | Reached | Cause and limit |
+| --- | --- | --- |
+| 3× the IOPS of one disk and of one gateway | 136,000-155,000 and about 160,000 | The main thread orders every request, in 6 to 7 us. Four network threads add nothing. Apart from `memmove`, no function has over 5% of it, and the calculated limit for one thread with TLS is about 175,000 on Zen 5. More needs several request loops, which were not built. |
+| 2× one disk's 1 MiB rates | See the first table | The network threads' TLS and TCP: twice as many give 1.8× the reads and 1.3× the writes. |
+| `burst`, 3 ms | 5.7 ms at best, with settings that were not kept | The window, and then the loop: in the best run the queue's p99 was 0.02 ms, and that of the network stage, which includes the threads, 1.6 ms. The scenario's idle p99 is already 2.0 to 2.5 ms, with 0.6 to 0.8 ms of send lag, on unpinned cores. |
+| The storm over vhost-user no slower than over NBD | p99 1.53 ms idle and 2.18 in the storm, against 1.35 and 1.77 | **Not found.** The write p50 is 0.06 ms higher in both phases, and the read p50 0.02 ms. Interrupts do not go through an io_uring worker. Earlier runs over NBD had an idle p99 of 1.6 to 2.05 ms, so one pair proves no difference. |
+
+0.2.1 did not run beside these.
