@@ -15,6 +15,18 @@ The guess was the cost of reading and encrypting the data on the nodes' threads.
 
 The square keeps the added delay constant, because a queue's wait is proportional to 1 / idle share. Clones and reverts keep the former class, since a user waits for them.
 
+That run was on an idle 32-core VM with pinned daemons, and had no stolen time:
+
+| Before the changes | Result | Target |
+| --- | --- | --- |
+| Write p99 idle, and during the first backup | 1.76 and 2.44 ms: 1.38 | 1.25, missed |
+| Write p99 over the five minutes, with a node's loss | 2.10 ms: 1.19 | 1.25 |
+| First backup | 29 s | 120 s |
+| Oldest promotable snapshot | 28 s | 60 s |
+| Oldest newest backup of any disk | 90 s | |
+| `backup-speed`: backup and export | 1,161 and 890 MB/s | Equal |
+| Restore and import | 501 and 603 MB/s | Equal, missed |
+
 ## Each change's gain
 
 A temporary build repeated full backups under the storm's load for each node, on 3 nodes with `nvme`, pinned to 12 cores of a VM whose other cores were compiling. It changed the variant
@@ -39,14 +51,28 @@ above the noise, and was not kept. Kept connections and no polling were not meas
 
 In `backup-fleet --scale 0.15` on 15 nodes of a saturated machine, those two took the full backup from 50 and 52 s to 4.5 s. The worker's CPU time fell from 146 and 132 s to 5.4 s.
 
+That scenario could not have finished: on 100 nodes, 2,880 replicas left no metadata for a second snapshot, and a store's metadata area has one size from 128 to 768 MiB. It now has the 400 nodes of `fleet`.
+At `--scale 0.15`, with 4 stolen cores, 1,800 volumes then took:
+
+| Jobs | Seconds | MB |
+| --- | --- | --- |
+| Full backup | 9.2 | 472 |
+| Backup without changes | 7.8 | 0 |
+| Nightly backup, under load | 15.2 | 67 |
+| Pruning two backups of each | 3.4 | 1.5 deleted |
+
+The bytes follow the changes. The time of volumes this small does not: each job costs 2 to 4 ms, whatever it transfers.
+
 **The price** is the rate under load. An export or a backup gets about 35 MB/s from each node at the storm's load, and at most 330 MB/s at any load. Without load nothing changes.
 
 ## Restores
 
 A restore reached 83% of the speed of `snapshot import`. It read 4 MiB from the repository, wrote them as one request, and ran no event loop while it read the next. Another thread now reads and verifies
-ahead, and the requests have 1 MiB, as an import's do.
+ahead, and the requests have 1 MiB, as an import's do. **Its gain is not established.** At `--scale 0.15` on a saturated machine, the ratio was 0.89, 0.89 and 1.12 before, and 1.27, 0.81 and 1.08 after.
 
 A restore writes through the gateway's [dispatcher](dispatcher.md), so it yields as a guest that copies a file does. It is no background work of the nodes, and each of a worker's jobs has a window of its own.
+With 8 restores at a time beside the storm's load on 3 nodes, the write p99 was 0.8 to 4.6 times idle in six intervals, and the median 1.7 to 7 times. Those runs had 2 to 5 stolen cores and an idle p99 above 30 ms,
+so they show only that guests probably notice restores. Lower the worker's `jobs` for a restore into a busy cluster.
 
 ## Not built
 

@@ -11,7 +11,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 
 | Decision | Alternative | Reason |
 | --- | --- | --- |
-| Each attempt has a thread and an event loop, and runs the blocking code of export and import | An asynchronous transfer job | The library and libcurl block anyway, and the import's fencing and resumption stay in one place. The cost is new connections for each volume. |
+| A running attempt has a thread and an event loop, and runs the blocking code of export and import | An asynchronous transfer job | The library and libcurl block anyway, and the import's fencing and resumption stay in one place. A thread [keeps its connections](backup-cost.md) for the next attempt. |
 | The manager assigns jobs in replies to heartbeats | Workers poll with administrative requests | Each such request commits to etcd and is audited, even when idle. |
 | An attempt is in the catalog, and outlives its leader | Requeue at a failover | A backup cannot resume, so a failover would repeat every running transfer. |
 | A listing is a job too | The command reads the repository | Only workers then need credentials and mounts, and the API gets the same answer. |
@@ -26,7 +26,7 @@ reissues none. But its ids can be lower than the lost catalog's, and the reposit
 
 ## Measurements
 
-No scenario has run at full size or on an idle machine, and `backup-fleet` only as a test at scale 0.01. These are single runs with TLS, on a machine that compilers
+[backup-cost.md](backup-cost.md) has the later figures. These first ones are single runs with TLS, on a machine that compilers
 saturated. The idle write p99 was 8 ms at scale 0.1 and 22 ms at 0.05, so the ratios establish little.
 
 | Scenario | Result | Target |

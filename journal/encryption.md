@@ -28,7 +28,8 @@ The options were compared by reasoning, unless a row has numbers.
 - Only a rotation waited until every manager had the key. The first volume could thus depend on one host's file.
   Both now use `ProviderComparison`.
 - A reload's successor waited without a timeout for a key that its predecessor lacked.
-- The store's account omitted the wrapped key and the check values: 20 bytes for each replica, and up to 133 for the key.
+- The store's account omitted the wrapped key and the check values: 20 bytes for each replica, and up to 133 for the key. Placement's
+  estimate for a new replica then still omitted the key. It now includes one for every replica, encrypted or not: 584 bytes instead of 448.
 - All 8 first simulator seeds failed, because the durability checker looks for plaintext labels on the disks. XTS encrypts
   each 16-byte label by itself, so the checker now also looks up their ciphertexts. 120 of 120 seeds pass.
 
