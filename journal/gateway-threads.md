@@ -218,4 +218,4 @@ only 4.5 reads queued. The devices' jitter alone counts as more than that, so th
 | `burst`, 3 ms | 5.7 ms at best, with settings that were not kept | The window, and then the loop: in the best run the queue's p99 was 0.02 ms, and that of the network stage, which includes the threads, 1.6 ms. The scenario's idle p99 is already 2.0 to 2.5 ms, with 0.6 to 0.8 ms of send lag, on unpinned cores. |
 | The storm over vhost-user no slower than over NBD | p99 1.53 ms idle and 2.18 in the storm, against 1.35 and 1.77 | **Not found.** The write p50 is 0.06 ms higher in both phases, and the read p50 0.02 ms. Interrupts do not go through an io_uring worker. Earlier runs over NBD had an idle p99 of 1.6 to 2.05 ms, so one pair proves no difference. |
 
-0.2.1 did not run beside these.
+0.2.1 did not run beside these, and the kept changes were not measured without the rest of the prototype.
