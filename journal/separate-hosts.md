@@ -14,11 +14,12 @@ Each was written before its cluster started.
    live node declared down? Do they keep every acknowledged write through the loss of a rack and of all power?** The 64 hosts
    carried their share. They cannot show the cost of 400 peers, or one manager with 96,000 real groups.
 4. **Does the reordered repair give a lost rack's groups their third voter sooner, and what occupies the manager's thread?** On one machine etcd
-   has no network and no write is late. 64 hosts with 12,000 disks give the manager its full catalog. They also repeat question 2 with the released dispatcher.
+   has no network and no write is late. 64 hosts with 12,000 disks give the manager its full catalog.
 5. **Are the stalls of question 3 gone in the release, at 400 hosts?** They needed a starved host among hundreds, and a manager with 800 sessions.
 
 The answers: 23 MB/s for each survivor. 5,000 IOPS, limited by the network tunnel, and goodput holds. **No: 1 million IOPS held,
 and 1.6 million was the most completed.** The storm met its ratio at 540,000, and no byte was wrong.
+The first groups get their voter sooner, and no one function occupies the manager. **The stalls are shorter, but not gone.**
 
 ## Method
 
@@ -39,7 +40,7 @@ contents. The emulated cut kills the processes without closing connections, and 
 | Scaled | The old one, with `queued_cost` multiplied by base latency / 0.5 ms, from 1 to 8, for requests up to 16 KiB |
 | Base load | A draft of [base-load.md](base-load.md) without that factor, on `f8f25874` |
 
-The product has both changes since `75030b51`, with another form of the factor. **That combination has not run on separate hosts.**
+The product has both changes since `75030b51`, with another form of the factor. Only questions 4 and 5 ran with both.
 
 ## 1. Six hosts: the rebuild
 
@@ -159,16 +160,48 @@ the new manager ended after 5.7, 4.7 and 4.2 s, and the old one, whose commands 
 The leader's profile is flat. Under load, wake-ups take 17% and allocation 6%, and in the outage no function of ours exceeds 3.3%. It includes a `status` every 0.7 s.
 
 The run found one fault. A slow node with a lower id was vacated first, so 3,658 groups kept a dead spare for 12 s longer. Nodes that do not work now come first.
-No read was wrong, and all disks were right after a power cut.
+No read was wrong, and all disks were right after a power cut. Question 2 was not repeated with the released dispatcher.
+
+## 5. 400 hosts with the release
+
+The setup of question 3, with `6044b144`. The median connection's lowest round trip was 1.1 ms, and its smoothed one 8.5. Nine hosts lost over two cores to the hypervisor.
+**One was the leading manager's, which lost 3 to 3.5 of eight throughout.** Its loop was saturated before any fault, so this run cannot compare managers.
+
+The faults ran at 540,000 IOPS. Their rows cover the 360 hosts that kept their power.
+
+| Phase | Write p50 / p99 / p99.9, ms | p99 / idle | Longest, s | In question 3 | Gateways with a write above 1 s |
+| --- | --- | --- | --- | --- | --- |
+| The load's first 10 s | 20 / 1,450 / 3,040 | | 4.9 | | 256 |
+| Idle, 24 s | 15.3 / 125 / 531 | | 3.6 | 1.8 | 8 |
+| Storm, 109 s | 13.2 / 108 / 407 | 0.86 | 5.2 | 13 | 32 |
+| A rack without power, 35 s | 13.2 / 129 / 581 | 1.03 | 7.6 | 24 | **210** |
+| Its return, 35 s | 14.0 / 111 / 373 | 0.89 | 4.0 | 17 | 6 |
+
+| Offered IOPS | Completed | Write p50 / p99, ms | Longest, s | Cores of node, gateway, tunnel |
+| --- | --- | --- | --- | --- |
+| 1 million, from 7 to 27 s | All | 63 / 1,370, and a p99 of 320 to 380 in the last 12 s | **23**, on a host that lost 3 cores | 0.48, 0.33, 0.66 |
+| 2 million, from 6 to 20 s | **1.38 million** | A growing backlog | 26 | 0.62, 0.41, 0.83 |
+
+**The stalls are shorter, and not gone.** The outage's p99.9 fell from 4.2 s to 0.6, but more gateways saw a write above 1 s. Ratios below 1 again follow stolen time, which was 0.67 cores idle and 0.6 later.
+The peak is 14% below that of question 3. These were other VMs, and snapshots were still running, so the dispatcher's share of that is unknown.
+
+- **The third voters took 35 s,** at 830 groups a second. The starved leader is the presumed cause, since the same code did 5,000 a second in question 4.
+- **`snapshot create --all` failed for 2,070 of 12,000 disks,** after 240 s, and said so. They were the last in its order, so their turn came in the rack's repair or the load steps. Presumably they timed out
+  behind the repairs, which precede snapshots. The start of the error message was not kept. The storm's phase thus had only a part of the snapshots.
+- No live node was declared down, by the leader's complete log. Every group was complete 13 s after the host was declared down.
+- After the power cut, every group was complete 14 s after the daemons' start, and all disks had been read after 26 s.
+- **No byte was wrong:** in the reads under load, in those 201 GB, or in the 167 GB of snapshots of the 331 hosts that had all of theirs. Their bounds are 240 s apart, so that check is weak.
+- At 1 million, the four hosts with the longest writes had each lost over two cores. In the first seconds of each load, most gateways had writes above 1 s.
 
 ## Open
 
-- **The longest writes** are backlogs of the busiest disk of a host that lost 1.7 to 3 cores: one host in the storm, and four in the rack's outage. That gateway lacked the factor.
-- **During the rack's outage and return, 121 of 360 gateways had a write above 1 s,** some with little stolen time. The cause is unknown.
-- **Jitter causes 700 takeovers a second,** and about 20 nodes are slow at any time. The leading manager used 0.3 of a core without load, 0.7 under it, and 0.95 after the rack's loss and return. All three include a `status`
-  every 2.4 s. Emulated hosts had suggested 0.15. A thousand such hosts would presumably saturate it.
+- **Writes above 1 s at a rack's loss.** Of 4,557, 91% were sent in the first 9 s. The tunnel delays packets between hosts that have not talked for 30 s, by seconds if many begin at once, and takeovers use such pairs.
+  That would also explain the start of the first load. It was not isolated, so a fault of the product is not excluded. With 64 hosts, where the tunnel has no such delay, six outages had no write above 1 s.
+- **The manager's one thread has little headroom at 400 hosts.** Jitter causes 400 to 700 takeovers a second, and 20 to 40 nodes are slow at any time. In question 3 the leader used 0.3 of a core without load, 0.7 under it, and 0.95 after the rack's loss,
+  with a `status` every 2.4 s. Emulated hosts had suggested 0.15. A thousand such hosts would presumably saturate it. A starved leader does not yield to a standby.
 
 ## Wrong guesses
 
 - The node's cost with many peers was expected to be the limit. It never used more than 0.8 of its thread on average.
 - Five cores were chosen to relieve the three of the last test. They stayed a third idle, since the tunnel did not use more than one.
+- Two voters were taken for the cause of the writes above 1 s. But from 9 to 35 s after the rack's loss in question 5, with up to 24,000 such groups, those writes were rarer than idle.
