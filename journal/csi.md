@@ -46,6 +46,21 @@ reads and no error. 40 devices, more than the 16 that the module creates, all ac
 | `blkid` reports "no signature" after a read error, and some formats begin with zeros. | The plugin reads the first MiB itself. | No test |
 | A disconnection dropped dirty pages while another process had the device open. | The plugin writes them first. | No test |
 
+## Ids that repeated
+
+An id was the name, `NAME.GENERATION`, which repeats once it is free. A repeated `DeleteVolume` or `DeleteSnapshot` therefore deleted a later object of that name.
+Kubernetes never reuses a name, but Nomad's users can. The two tests `test_id_of_a_deleted_*` failed in this way.
+
+| Option | Result |
+| --- | --- |
+| A unique name, with the catalog's revision | Rejected: two controllers, or a delayed creation, would create two volumes. |
+| A tombstone for each name | Rejected: the catalog would grow without a limit. |
+| The same name, and the catalog's id after it: `NAME.GENERATION~ID` | Chosen. Concurrent creations still collide on the name. |
+
+Each controller call compares the id when it reads the object. Its change carries that read's revision or the id, so the manager refuses it for a successor.
+The node service uses only the name, because the export's token already identifies the attachment. A snapshot's id fits 128 bytes because its name is truncated
+if necessary, and the id selects it among its volume's snapshots. `ListSnapshots` now reads each source volume once for its id.
+
 ## 1,000 volumes
 
 `pytest -s tests/e2e/test_csi_scale.py` with the release build: 6 nodes, 4 gateways, one manager, no TLS, 10 concurrent calls, on 12 cores of an AMD EPYC whose
@@ -65,8 +80,9 @@ Unpublishing or unstaging something unknown succeeds, because it is certainly no
 
 ## Open
 
-- A volume's id repeats once its name is free. A deletion that is repeated after the same name was created again would delete the new volume. Kubernetes never reuses
-  a name, but Nomad's users can. An id with the catalog's revision would make a delayed creation leak a second volume.
+- `CreateSnapshot` and a clone name their source volume in the request. If it is deleted and created again during the call, the call fails, but can leave a snapshot
+  of the new volume. No test causes this race.
 - A killed plugin's request to migrate can still be in the network when the unpublication arrives. The manager refuses it only after 4 s.
+  No node receives that migration's token, so it adds no writer. A test starts such a migration with the CLI; none delays the request itself.
 - The gateway writes back the page cache of its own host, and is not marked with `PR_SET_IO_FLUSHER`. Memory exhaustion on a node was not tested.
 - The sidecars, csi-sanity and KubeVirt are not packaged, and have not been run.

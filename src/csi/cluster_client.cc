@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/export_name.h"
+#include "csi/object_id.h"
 
 namespace steadydisk::csi {
 
@@ -26,29 +27,39 @@ CallResult<proto::AdminReply> ClusterClient::change_volume(const VolumeView& vol
   return send_request(std::move(request));
 }
 
-CallResult<VolumeView> ClusterClient::get_volume(const std::string& name) {
-  if (name.empty()) {
+CallResult<VolumeView> ClusterClient::get_volume(const std::string& id) {
+  if (id.empty()) {
     return make_call_error(grpc::INVALID_ARGUMENT, "the request has an empty volume_id");
   }
   proto::AdminRequest request;
-  request.mutable_list_volumes()->set_name(name);
-  return send_request(std::move(request)).map([](const proto::AdminReply& reply) {
-    return VolumeView{reply.volumes(0), reply.revision()};
-  });
+  const ObjectId parsed = parse_object_id(id);
+  request.mutable_list_volumes()->set_name(parsed.name);
+  return send_request(std::move(request))
+      .and_then([&](const proto::AdminReply& reply) -> CallResult<VolumeView> {
+        if (parsed.catalog_id && parsed.catalog_id != reply.volumes(0).id()) {
+          return make_call_error(grpc::NOT_FOUND,
+                                 "volume '{}' does not exist; that name now has id={}", id,
+                                 reply.volumes(0).id());
+        }
+        return VolumeView{reply.volumes(0), reply.revision()};
+      });
 }
 
 CallResult<proto::SnapshotInfo> ClusterClient::get_snapshot(const std::string& id) {
   CallResult<proto::SnapshotInfo> snapshot =
       make_call_error(grpc::NOT_FOUND, "snapshot '{}' does not exist", id);
-  const ExportName parts = split_export_name(id);
+  const ObjectId parsed = parse_object_id(id);
+  const ExportName parts = split_export_name(parsed.name);
   if (parts.volume.empty() || parts.snapshot.value_or("").empty()) {
     return snapshot;
   }
   proto::ListSnapshots selection;
   selection.set_volume(parts.volume);
-  selection.set_snapshot(*parts.snapshot);
+  if (!parsed.catalog_id || id.size() < kMaxObjectIdBytes) {
+    selection.set_snapshot(*parts.snapshot);
+  }
   const auto visit = [&](const proto::SnapshotInfo& info) {
-    if (info.name() == parts.snapshot) {
+    if (parsed.catalog_id ? parsed.catalog_id == info.id() : info.name() == parts.snapshot) {
       snapshot = info;
     }
     return !snapshot;

@@ -32,7 +32,8 @@ class ClusterClient {
   CallResult<proto::AdminReply> change_volume(const VolumeView& volume,
                                               proto::AdminRequest request);
 
-  CallResult<VolumeView> get_volume(const std::string& name);
+  // These fail with NOT_FOUND if the name in `id` now has another catalog id.
+  CallResult<VolumeView> get_volume(const std::string& id);
   // Also finds a snapshot that another tenant's volume shares.
   CallResult<proto::SnapshotInfo> get_snapshot(const std::string& id);
 

@@ -12,7 +12,7 @@ namespace {
 using grpc::ServerContext;
 using grpc::Status;
 
-// A page token is this prefix and the id of the page's first object.
+// A page token is this prefix and the name of the page's first object.
 constexpr std::string_view kTokenPrefix = "from:";
 
 CallResult<std::string> parse_page_token(const auto& request) {
@@ -36,8 +36,9 @@ void fill_entry(const proto::VolumeInfo& info, spec::ListVolumesResponse::Entry&
   *entry.mutable_volume() = describe_volume(info);
 }
 
+// The source_volume_id is only a name until resolve_source_volumes().
 void fill_entry(const proto::SnapshotInfo& info, spec::ListSnapshotsResponse::Entry& entry) {
-  *entry.mutable_snapshot() = describe_snapshot(info);
+  *entry.mutable_snapshot() = describe_snapshot(info, info.volume());
 }
 
 // Returns false if the page is full.
@@ -46,7 +47,7 @@ bool add_to_page(const auto& info, const auto& request, auto& response) {
     return true;
   }
   if (std::cmp_equal(response.entries_size(), get_page_size(request))) {
-    response.set_next_token(std::string(kTokenPrefix) + get_object_id(info));
+    response.set_next_token(std::string(kTokenPrefix) + get_object_name(info));
     return false;
   }
   fill_entry(info, *response.add_entries());
@@ -98,8 +99,8 @@ class ControllerService final : public spec::Controller::Service {
                      spec::ListVolumesResponse* response) override {
     const auto visit = [&](const auto& info) { return add_to_page(info, *request, *response); };
     return guard_.run_call("ListVolumes", "", {}, [&] {
-      return parse_page_token(*request).and_then([&](const std::string& first_id) {
-        return cluster_.visit_volumes(first_id, get_page_size(*request) + 1, visit);
+      return parse_page_token(*request).and_then([&](const std::string& first_name) {
+        return cluster_.visit_volumes(first_name, get_page_size(*request) + 1, visit);
       });
     });
   }
@@ -172,10 +173,14 @@ class ControllerService final : public spec::Controller::Service {
                        spec::ListSnapshotsResponse* response) override {
     return guard_.run_call("ListSnapshots", "", {}, [&] {
       const CallResult<> listed =
-          parse_page_token(*request).and_then([&](const std::string& first_id) {
-            return list_snapshots(first_id, *request, *response);
+          parse_page_token(*request).and_then([&](const std::string& first_name) {
+            return list_snapshots(first_name, *request, *response);
           });
-      return has_code(listed, grpc::NOT_FOUND) ? CallResult<>() : listed;
+      if (has_code(listed, grpc::NOT_FOUND)) {
+        response->Clear();
+        return CallResult<>();
+      }
+      return listed.and_then([&] { return resolve_source_volumes(*response); });
     });
   }
 
@@ -236,22 +241,46 @@ class ControllerService final : public spec::Controller::Service {
         });
   }
 
-  CallResult<> list_snapshots(const std::string& first_id,
+  CallResult<> list_snapshots(const std::string& first_name,
                               const spec::ListSnapshotsRequest& request,
                               spec::ListSnapshotsResponse& response) {
-    const std::string& volume_id = request.source_volume_id();
+    const ObjectId source = parse_object_id(request.source_volume_id());
+    if (source.catalog_id) {
+      if (const auto volume = cluster_.get_volume(request.source_volume_id()); !volume) {
+        return tl::unexpected(volume.error());
+      }
+    }
     const auto visit = [&](const auto& info) { return add_to_page(info, request, response); };
     if (!request.snapshot_id().empty()) {
       return cluster_.get_snapshot(request.snapshot_id()).map([&](const proto::SnapshotInfo& info) {
-        if (volume_id.empty() || volume_id == info.volume()) {
+        if (source.name.empty() || source.name == info.volume()) {
           visit(info);
         }
       });
     }
     proto::ListSnapshots selection;
-    selection.set_volume(volume_id);
-    selection.mutable_page()->set_token(first_id);
+    selection.set_volume(source.name);
+    selection.mutable_page()->set_token(first_name);
     return cluster_.visit_snapshots(selection, visit);
+  }
+
+  // The name remains for another tenant's volume, and for one that was deleted since the listing.
+  CallResult<> resolve_source_volumes(spec::ListSnapshotsResponse& response) {
+    std::string name;
+    std::string id;
+    for (spec::ListSnapshotsResponse::Entry& entry : *response.mutable_entries()) {
+      if (entry.snapshot().source_volume_id() != name) {
+        name = entry.snapshot().source_volume_id();
+        const CallResult<VolumeView> volume = cluster_.get_volume(name);
+        if (!volume && !has_code(volume, grpc::NOT_FOUND) &&
+            !has_code(volume, grpc::PERMISSION_DENIED)) {
+          return tl::unexpected(volume.error());
+        }
+        id = volume ? get_object_id(volume->info) : name;
+      }
+      entry.mutable_snapshot()->set_source_volume_id(id);
+    }
+    return {};
   }
 
   ClusterClient& cluster_;

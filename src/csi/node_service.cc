@@ -10,12 +10,13 @@
 #include "csi/csi.grpc.pb.h"
 #include "csi/mounts.h"
 #include "csi/nbd_devices.h"
+#include "csi/object_id.h"
 #include "csi/services.h"
 #include "csi/volume_options.h"
 
 // The node keeps no state: each call reads the kernel's devices and mounts. A file system is staged
 // at the staging path, and a block volume's device node in a file below it. Publishing binds
-// either.
+// either. A device has only its volume's name, and the export's token identifies the attachment.
 namespace steadydisk::csi {
 namespace {
 
@@ -243,7 +244,7 @@ class NodeService final : public spec::Node::Service {
 
   Status NodeStageVolume(ServerContext* /*context*/, const spec::NodeStageVolumeRequest* request,
                          spec::Empty* /*response*/) override {
-    const std::string& id = request->volume_id();
+    const std::string id = parse_object_id(request->volume_id()).name;
     return guard_.run_call("NodeStageVolume", id,
                            {{"volume_id", id.empty()},
                             {"staging_target_path", request->staging_target_path().empty()}},
@@ -261,7 +262,7 @@ class NodeService final : public spec::Node::Service {
   Status NodeUnstageVolume(ServerContext* /*context*/,
                            const spec::NodeUnstageVolumeRequest* request,
                            spec::Empty* /*response*/) override {
-    const std::string& id = request->volume_id();
+    const std::string id = parse_object_id(request->volume_id()).name;
     const std::string& path = request->staging_target_path();
     return guard_.run_call("NodeUnstageVolume", id,
                            {{"volume_id", id.empty()}, {"staging_target_path", path.empty()}}, [&] {
@@ -274,7 +275,7 @@ class NodeService final : public spec::Node::Service {
   Status NodePublishVolume(ServerContext* /*context*/,
                            const spec::NodePublishVolumeRequest* request,
                            spec::Empty* /*response*/) override {
-    const std::string& id = request->volume_id();
+    const std::string id = parse_object_id(request->volume_id()).name;
     return guard_.run_call(
         "NodePublishVolume", id,
         {{"volume_id", id.empty()}, {"target_path", request->target_path().empty()}}, [&] {
@@ -289,7 +290,7 @@ class NodeService final : public spec::Node::Service {
   Status NodeUnpublishVolume(ServerContext* /*context*/,
                              const spec::NodeUnpublishVolumeRequest* request,
                              spec::Empty* /*response*/) override {
-    const std::string& id = request->volume_id();
+    const std::string id = parse_object_id(request->volume_id()).name;
     const std::string& path = request->target_path();
     return guard_.run_call(
         "NodeUnpublishVolume", id, {{"volume_id", id.empty()}, {"target_path", path.empty()}}, [&] {
@@ -306,7 +307,7 @@ class NodeService final : public spec::Node::Service {
   Status NodeGetVolumeStats(ServerContext* /*context*/,
                             const spec::NodeGetVolumeStatsRequest* request,
                             spec::NodeGetVolumeStatsResponse* response) override {
-    const std::string& id = request->volume_id();
+    const std::string id = parse_object_id(request->volume_id()).name;
     const std::string& path = request->volume_path();
     return guard_.run_call(
         "NodeGetVolumeStats", "", {{"volume_id", id.empty()}, {"volume_path", path.empty()}}, [&] {
@@ -318,7 +319,7 @@ class NodeService final : public spec::Node::Service {
 
   Status NodeExpandVolume(ServerContext* /*context*/, const spec::NodeExpandVolumeRequest* request,
                           spec::NodeExpandVolumeResponse* response) override {
-    const std::string& id = request->volume_id();
+    const std::string id = parse_object_id(request->volume_id()).name;
     const std::string& path = request->volume_path();
     return guard_.run_call(
         "NodeExpandVolume", id, {{"volume_id", id.empty()}, {"volume_path", path.empty()}}, [&] {
@@ -333,10 +334,11 @@ class NodeService final : public spec::Node::Service {
   CallResult<> stage_volume(const LocalVolume& volume,
                             const spec::NodeStageVolumeRequest& request) {
     const std::string name = get_value(request.publish_context(), kExportKey);
-    if (is_plain_name(name) || get_plain_name(name) != request.volume_id()) {
+    const std::string volume_name = parse_object_id(request.volume_id()).name;
+    if (is_plain_name(name) || get_plain_name(name) != volume_name) {
       return make_call_error(grpc::INVALID_ARGUMENT,
                              "the publish_context has {}='{}', which is not {}:TOKEN", kExportKey,
-                             name, request.volume_id());
+                             name, volume_name);
     }
     // A device without a mount remains from an interrupted call.
     return convert_result(

@@ -63,12 +63,13 @@ proto::CreateVolumes make_labeled_creation(const spec::CreateVolumeRequest& requ
 }
 
 std::string get_clone_snapshot_id(const spec::CreateVolumeRequest& request) {
-  return fmt::format("{}@{}{}", request.volume_content_source().volume().volume_id(),
+  return fmt::format("{}@{}{}",
+                     parse_object_id(request.volume_content_source().volume().volume_id()).name,
                      kCloneSnapshotPrefix, encode_name(request.name()));
 }
 
 proto::SnapshotName parse_snapshot_id(const std::string& id) {
-  const ExportName parts = split_export_name(id);
+  const ExportName parts = split_export_name(parse_object_id(id).name);
   proto::SnapshotName name;
   name.set_volume(parts.volume);
   name.set_snapshot(parts.snapshot.value_or(""));
@@ -87,15 +88,9 @@ bool is_hidden(const proto::SnapshotInfo& snapshot) {
   return snapshot.name().starts_with(kCloneSnapshotPrefix);
 }
 
-std::string get_object_id(const proto::VolumeInfo& volume) { return volume.name(); }
-
-std::string get_object_id(const proto::SnapshotInfo& snapshot) {
-  return snapshot.volume() + "@" + snapshot.name();
-}
-
 spec::Volume describe_volume(const proto::VolumeInfo& info) {
   spec::Volume volume;
-  volume.set_volume_id(info.name());
+  volume.set_volume_id(get_object_id(info));
   volume.set_capacity_bytes(static_cast<int64_t>(info.size_bytes()));
   if (!get_label(info, kMigrationLabel).empty()) {
     (*volume.mutable_volume_context())[kMigrationParameter] = "true";
@@ -109,10 +104,10 @@ spec::Volume describe_volume(const proto::VolumeInfo& info) {
   return volume;
 }
 
-spec::Snapshot describe_snapshot(const proto::SnapshotInfo& info) {
+spec::Snapshot describe_snapshot(const proto::SnapshotInfo& info, const std::string& volume_id) {
   spec::Snapshot snapshot;
   snapshot.set_snapshot_id(get_object_id(info));
-  snapshot.set_source_volume_id(info.volume());
+  snapshot.set_source_volume_id(volume_id);
   snapshot.set_size_bytes(static_cast<int64_t>(info.size_bytes()));
   snapshot.mutable_creation_time()->set_seconds(info.created_unix_seconds());
   snapshot.set_ready_to_use(info.state() == "ready");
@@ -139,14 +134,14 @@ CallResult<> Provisioner::create_volume(const grpc::ServerContext& context,
       .and_then([&](uint64_t) { return look_up_name(request.name()); })
       .and_then([&](const NameLookup& found) {
         return found.volume ? confirm_volume(request, *found.volume)
-                            : add_volume(request, found.id);
+                            : add_volume(request, found.free_name);
       })
       .and_then([&](const proto::VolumeInfo& info) -> CallResult<> {
         volume = describe_volume(info);
         if (!request.volume_content_source().has_volume()) {
           return {};
         }
-        return wait_for_copy(context, info.name()).and_then([&] {
+        return wait_for_copy(context, get_object_id(info)).and_then([&] {
           return delete_snapshot(get_clone_snapshot_id(request));
         });
       })
@@ -185,7 +180,7 @@ CallResult<Provisioner::NameLookup> Provisioner::look_up_name(const std::string&
     return !found.volume;
   };
   return cluster_.visit_volumes(prefix, kLookupPageSize, visit).map([&] {
-    found.id = prefix + std::to_string(next_generation);
+    found.free_name = prefix + std::to_string(next_generation);
     return found;
   });
 }
@@ -227,11 +222,13 @@ CallResult<std::optional<proto::SnapshotInfo>> Provisioner::prepare_source(
   return cluster_.get_volume(source.volume().volume_id())
       .and_then([&](const VolumeView&) { return delete_snapshot(id); })
       .and_then([&] { return get_visible_volume(source.volume().volume_id()); })
-      .and_then([&](const VolumeView&) { return take_snapshot(id); });
+      .and_then([&](const VolumeView&) {
+        return take_snapshot(source.volume().volume_id(), parse_snapshot_id(id).snapshot());
+      });
 }
 
 CallResult<proto::VolumeInfo> Provisioner::add_volume(const spec::CreateVolumeRequest& request,
-                                                      const std::string& id) {
+                                                      const std::string& name) {
   const auto source = prepare_source(request);
   if (!source) {
     return tl::unexpected(source.error());
@@ -242,10 +239,11 @@ CallResult<proto::VolumeInfo> Provisioner::add_volume(const spec::CreateVolumeRe
             proto::AdminRequest creation;
             proto::CreateVolumes& body = *creation.mutable_create_volumes();
             body = make_labeled_creation(request);
-            body.add_names(id);
+            body.add_names(name);
             body.set_size_bytes(size_bytes);
             if (*source) {
-              *body.mutable_origin() = parse_snapshot_id(get_object_id(**source));
+              *body.mutable_origin() = parse_snapshot_id(get_object_name(**source));
+              creation.set_subject_id((*source)->id());
             }
             return cluster_.send_request(std::move(creation));
           })
@@ -259,7 +257,8 @@ CallResult<proto::VolumeInfo> Provisioner::add_volume(const spec::CreateVolumeRe
   }
   // The request of an interrupted call has arrived since the lookup.
   if (has_code(volume, grpc::ALREADY_EXISTS)) {
-    return make_call_error(grpc::ABORTED, "an earlier call has created volume '{}' meanwhile", id);
+    return make_call_error(grpc::ABORTED, "an earlier call has created volume '{}' meanwhile",
+                           name);
   }
   return volume;
 }
@@ -290,7 +289,8 @@ CallResult<> Provisioner::delete_volume(const std::string& id) {
 }
 
 CallResult<> Provisioner::release_volume(const VolumeView& volume) {
-  const std::string& id = volume.info.name();
+  const std::string& name = volume.info.name();
+  const std::string id = get_object_id(volume.info);
   if (!volume.info.gateway().empty()) {
     return make_call_error(grpc::FAILED_PRECONDITION, "volume '{}' is published to node '{}'", id,
                            volume.info.gateway());
@@ -299,15 +299,15 @@ CallResult<> Provisioner::release_volume(const VolumeView& volume) {
   std::string kept_snapshot;
   proto::AdminRequest snapshot_deletion;
   proto::ListSnapshots selection;
-  selection.set_volume(id);
+  selection.set_volume(name);
   const CallResult<> listed =
       cluster_.visit_snapshots(selection, [&](const proto::SnapshotInfo& snapshot) {
         has_own_snapshot = snapshot.name().starts_with(kSnapshotPrefix) || is_hidden(snapshot);
         if (snapshot.schedule().empty() || snapshot.is_protected()) {
-          kept_snapshot = get_object_id(snapshot);
+          kept_snapshot = get_object_name(snapshot);
         } else {
           *snapshot_deletion.mutable_delete_snapshots()->add_names() =
-              parse_snapshot_id(get_object_id(snapshot));
+              parse_snapshot_id(get_object_name(snapshot));
         }
         return !has_own_snapshot;
       });
@@ -330,7 +330,7 @@ CallResult<> Provisioner::release_volume(const VolumeView& volume) {
         return tl::unexpected(reply.error());
       }
     }
-    request.mutable_delete_volumes()->add_names(id);
+    request.mutable_delete_volumes()->add_names(name);
     request.mutable_delete_volumes()->set_if_exists(true);
     return cluster_.change_volume(volume, std::move(request)).map(discard_reply);
   }
@@ -338,7 +338,7 @@ CallResult<> Provisioner::release_volume(const VolumeView& volume) {
     return {};
   }
   // This and delete_snapshot() each change first and then read, so one of them sees both changes.
-  request.mutable_label_volume()->set_name(id);
+  request.mutable_label_volume()->set_name(name);
   add_label(*request.mutable_label_volume(), kDeletedLabel, "true");
   return cluster_.change_volume(volume, std::move(request)).and_then([&](const proto::AdminReply&) {
     return release_if_hidden(id);
@@ -358,45 +358,60 @@ CallResult<> Provisioner::create_snapshot(const spec::CreateSnapshotRequest& req
   // A snapshot's name is unique among all volumes.
   proto::ListSnapshots selection;
   selection.set_snapshot(std::string(kSnapshotPrefix) + encode_name(request.name()));
+  const std::string& volume_id = request.source_volume_id();
+  const std::string volume_name = parse_object_id(volume_id).name;
   std::string existing_volume;
   const auto visit = [&](const proto::SnapshotInfo& info) {
     if (info.name() == selection.snapshot()) {
       existing_volume = info.volume();
     }
-    return existing_volume != request.source_volume_id();
+    return existing_volume != volume_name;
   };
   return check_parameters(request.parameters(), /*is_for_volume=*/false)
       .and_then([&] { return cluster_.visit_snapshots(selection, visit); })
       .and_then([&]() -> CallResult<> {
         if (existing_volume.empty()) {
-          return get_visible_volume(request.source_volume_id()).map([](const VolumeView&) {});
+          return get_visible_volume(volume_id).map([](const VolumeView&) {});
         }
-        if (existing_volume != request.source_volume_id()) {
+        if (existing_volume != volume_name) {
           return make_call_error(grpc::ALREADY_EXISTS, "snapshot '{}' exists for volume '{}'",
                                  request.name(), existing_volume);
         }
-        return {};
+        return cluster_.get_volume(volume_id).map([](const VolumeView&) {});
       })
-      .and_then(
-          [&] { return take_snapshot(request.source_volume_id() + "@" + selection.snapshot()); })
-      .map([&](const proto::SnapshotInfo& info) { snapshot = describe_snapshot(info); });
+      .and_then([&] { return take_snapshot(volume_id, selection.snapshot()); })
+      .map([&](const proto::SnapshotInfo& info) { snapshot = describe_snapshot(info, volume_id); });
 }
 
-CallResult<proto::SnapshotInfo> Provisioner::take_snapshot(const std::string& id) {
+CallResult<proto::SnapshotInfo> Provisioner::take_snapshot(const std::string& volume_id,
+                                                           const std::string& name) {
+  const std::string id = parse_object_id(volume_id).name + "@" + name;
   proto::AdminRequest request;
   *request.mutable_create_snapshots()->add_names() = parse_snapshot_id(id);
   request.mutable_create_snapshots()->set_if_not_exists(true);
-  return cluster_.send_request(std::move(request)).and_then([&](const proto::AdminReply&) {
-    return cluster_.get_snapshot(id);
-  });
+  return cluster_.send_request(std::move(request))
+      .and_then([&](const proto::AdminReply&) { return cluster_.get_snapshot(id); })
+      .and_then([&](const proto::SnapshotInfo& snapshot) {
+        // The request names the volume, which another call may have replaced meanwhile.
+        return cluster_.get_volume(volume_id).map([&](const VolumeView&) { return snapshot; });
+      });
 }
 
 CallResult<> Provisioner::delete_snapshot(const std::string& id) {
-  const proto::SnapshotName name = parse_snapshot_id(id);
+  proto::SnapshotName name = parse_snapshot_id(id);
   if (name.volume().empty() || name.snapshot().empty()) {
     return {};
   }
   proto::AdminRequest request;
+  if (parse_object_id(id).catalog_id) {
+    const CallResult<proto::SnapshotInfo> snapshot = cluster_.get_snapshot(id);
+    if (!snapshot) {
+      return has_code(snapshot, grpc::NOT_FOUND) ? release_if_hidden(name.volume())
+                                                 : tl::unexpected(snapshot.error());
+    }
+    name.set_snapshot(snapshot->name());
+    request.set_subject_id(snapshot->id());
+  }
   *request.mutable_delete_snapshots()->add_names() = name;
   request.mutable_delete_snapshots()->set_if_exists(true);
   if (const auto reply = cluster_.send_request(std::move(request));

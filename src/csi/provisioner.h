@@ -7,17 +7,18 @@
 #include <utility>
 
 #include "csi/cluster_client.h"
+#include "csi/object_id.h"
 #include "csi/volume_options.h"
 
 namespace steadydisk::csi {
 
-// With it, the longest snapshot id has the 128 bytes that the specification allows.
+// With it, every id has at most kMaxObjectIdBytes.
 inline constexpr size_t kMaxTenantNameBytes = 28;
 
 // Creates and deletes volumes and snapshots. All its state is in the catalog, in names and labels,
 // so a repeated call continues after any interruption. Thread-safe, for calls on distinct objects.
 //
-// A volume's id is its name, [TENANT/]NAME.GENERATION, and a snapshot's is VOLUME@csi.NAME. The
+// A volume's name is [TENANT/]NAME.GENERATION, and a snapshot's is VOLUME@csi.NAME. The
 // cluster deletes no volume that has snapshots, so such a volume only gets a label that hides it,
 // and is deleted with its last snapshot. Meanwhile its NAME passes to the next generation.
 class Provisioner {
@@ -36,15 +37,15 @@ class Provisioner {
   CallResult<VolumeView> get_visible_volume(const std::string& id);
 
  private:
-  // The volume that has a requested name, or else the id for it.
+  // The volume that has a requested name, or else the catalog name for it.
   struct NameLookup {
-    std::string id;
+    std::string free_name;
     std::optional<proto::VolumeInfo> volume;
   };
 
   CallResult<NameLookup> look_up_name(const std::string& name);
   CallResult<proto::VolumeInfo> add_volume(const spec::CreateVolumeRequest& request,
-                                           const std::string& id);
+                                           const std::string& name);
   CallResult<proto::VolumeInfo> confirm_volume(const spec::CreateVolumeRequest& request,
                                                const proto::VolumeInfo& volume);
   CallResult<std::optional<proto::SnapshotInfo>> prepare_source(
@@ -52,7 +53,8 @@ class Provisioner {
   grpc::Status classify_failure(const spec::CreateVolumeRequest& request,
                                 const grpc::Status& error);
   CallResult<> wait_for_copy(const grpc::ServerContext& context, const std::string& id);
-  CallResult<proto::SnapshotInfo> take_snapshot(const std::string& id);
+  CallResult<proto::SnapshotInfo> take_snapshot(const std::string& volume_id,
+                                                const std::string& name);
   // Deletes the volume with its scheduled snapshots, or hides it while it has snapshots of this
   // driver.
   CallResult<> release_volume(const VolumeView& volume);
@@ -64,9 +66,7 @@ class Provisioner {
 
 bool is_hidden(const proto::VolumeInfo& volume);
 bool is_hidden(const proto::SnapshotInfo& snapshot);
-std::string get_object_id(const proto::VolumeInfo& volume);
-std::string get_object_id(const proto::SnapshotInfo& snapshot);
 spec::Volume describe_volume(const proto::VolumeInfo& info);
-spec::Snapshot describe_snapshot(const proto::SnapshotInfo& info);
+spec::Snapshot describe_snapshot(const proto::SnapshotInfo& info, const std::string& volume_id);
 
 }  // namespace steadydisk::csi

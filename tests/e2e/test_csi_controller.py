@@ -12,8 +12,8 @@ import pytest
 
 from conftest import manage_cluster
 from support.cluster import MIB, assert_failure, connect_new_client, run_steadydisk, wait_until
-from support.csi import (BLOCK, FILE_SYSTEM, MIGRATION, SHARED_BLOCK, make_capability,
-                         run_controller)
+from support.csi import (BLOCK, FILE_SYSTEM, MIGRATION, SHARED_BLOCK, get_object_name,
+                         make_capability, run_controller)
 from support.tls import TlsCluster
 
 pytestmark = pytest.mark.xdist_group("csi_controller")
@@ -93,7 +93,7 @@ def test_error_codes_of_the_specification(secure, tenant, plugin):
     volume, other = plugin.create_volume("a", 2 * MIB), plugin.create_volume("b")
     snapshot = create_snapshot(plugin, volume, "s")
     plugin.publish_volume(volume, "gateway-0")
-    secure.cluster.run_command("snapshot", "protect", snapshot)
+    secure.cluster.run_command("snapshot", "protect", get_object_name(snapshot))
     secure.cluster.run_command("tenant", "set", tenant, "--max-size", 8 * MIB, "--max-snapshots", 2)
     missing = f"{tenant}/missing"
     creation = dict(name="c", volume_capabilities=[BLOCK], capacity_range={"required_bytes": MIB})
@@ -113,7 +113,8 @@ def test_error_codes_of_the_specification(secure, tenant, plugin):
             dict(capacity_range={"required_bytes": -1}), dict(volume_content_source={}),
             from_snapshot(""), from_volume("")]),
         ("CreateVolume", creation, "NOT_FOUND", [
-            from_volume(missing), from_snapshot(f"{volume}@missing"), from_snapshot("missing")]),
+            from_volume(missing), from_snapshot(f"{get_object_name(volume)}@missing"),
+            from_snapshot("missing")]),
         ("CreateVolume", repetition, "ALREADY_EXISTS", [
             dict(capacity_range={"required_bytes": 3 * MIB}),
             dict(capacity_range={"limit_bytes": MIB}), dict(parameters=MIGRATION),
@@ -135,8 +136,9 @@ def test_error_codes_of_the_specification(secure, tenant, plugin):
         ("CreateSnapshot", dict(source_volume_id=other, name="u"), "RESOURCE_EXHAUSTED", [{}]),
         ("DeleteSnapshot", {}, "INVALID_ARGUMENT", [{}]),
         ("DeleteSnapshot", {}, "FAILED_PRECONDITION", [dict(snapshot_id=snapshot)]),
-        ("DeleteSnapshot", {}, "OK", [dict(snapshot_id=name)
-                                      for name in ("x", volume, f"{volume}@x", f"{missing}@x")]),
+        ("DeleteSnapshot", {}, "OK", [
+            dict(snapshot_id=name)
+            for name in ("x", volume, f"{get_object_name(volume)}@x", f"{missing}@x")]),
         ("DeleteVolume", {}, "INVALID_ARGUMENT", [{}]),
         ("DeleteVolume", {}, "FAILED_PRECONDITION", [dict(volume_id=volume)]),
         ("DeleteVolume", {}, "PERMISSION_DENIED", [dict(volume_id="other/a.0")]),
@@ -185,7 +187,7 @@ def test_call_is_aborted_while_an_abandoned_one_runs(secure, plugin):
     publication = dict(volume_id=volume, node_id="gateway-0", volume_capability=BLOCK)
     calls = [("ControllerPublishVolume", publication),
              ("CreateSnapshot", dict(source_volume_id=volume, name="s")),
-             ("DeleteSnapshot", dict(snapshot_id=f"{volume}@t"))]
+             ("DeleteSnapshot", dict(snapshot_id=f"{get_object_name(volume)}@t"))]
     secure.cluster.signal_process("manager-0", signal.SIGSTOP)
     try:
         for method, fields in calls:
@@ -206,7 +208,7 @@ def test_clones_expansion_and_pages(secure, plugin, connect_node):
     handle.pwrite(b"1" * 512, 0)
     snapshots = [create_snapshot(plugin, volume, name) for name in ("s", "t", "u")]
     # An interrupted clone leaves such a snapshot, which lacks the next write.
-    secure.cluster.run_command("snapshot", "create", f"{volume}@csi-clone.copy")
+    secure.cluster.run_command("snapshot", "create", f"{get_object_name(volume)}@csi-clone.copy")
     assert list_ids(plugin, "snapshot", max_entries=2) == snapshots
     handle.pwrite(b"2" * 512, 0)
     restored = plugin.create_volume("restored", 4096, **from_snapshot(snapshots[0]))
@@ -214,7 +216,7 @@ def test_clones_expansion_and_pages(secure, plugin, connect_node):
     for clone, expected in [(restored, (MIB, b"1" * 512)), (copy, (2 * MIB, b"2" * 512))]:
         clone_handle = connect_node(clone, "gateway-1")
         assert (clone_handle.get_size(), clone_handle.pread(512, 0)) == expected
-    assert len(secure.cluster.query_json("snapshot", "list", volume)) == len(snapshots)
+    assert len(secure.cluster.query_json("snapshot", "list", get_object_name(volume))) == 3
 
     # Linux's driver keeps its connection through an expansion.
     plugin.call_twice("ControllerExpandVolume", volume_id=volume,
@@ -228,7 +230,7 @@ def test_clones_expansion_and_pages(secure, plugin, connect_node):
     assert list_ids(plugin, "volume", max_entries=1) == sorted([volume, restored, copy])
     assert list_ids(plugin, "snapshot", snapshot_id=snapshots[1]) == snapshots[1:2]
     assert list_ids(plugin, "snapshot", snapshot_id=snapshots[1], source_volume_id=copy) == []
-    assert list_ids(plugin, "snapshot", source_volume_id=volume + "-missing") == []
+    assert list_ids(plugin, "snapshot", source_volume_id=get_object_name(volume) + "-missing") == []
 
 
 def test_shared_image_is_a_source(secure, plugin, connect_node):
@@ -237,7 +239,9 @@ def test_shared_image_is_a_source(secure, plugin, connect_node):
     secure.cluster.run_command("snapshot", "create", "image@v1")
     assert plugin.get_code("ListSnapshots", snapshot_id="image@v1") == "PERMISSION_DENIED"
     secure.cluster.run_command("snapshot", "share", "image@v1")
-    assert list_ids(plugin, "snapshot", snapshot_id="image@v1") == ["image@v1"]
+    [image] = list_ids(plugin, "snapshot", snapshot_id="image@v1")
+    assert get_object_name(image) == "image@v1"
+    assert list_ids(plugin, "snapshot", snapshot_id=image) == [image]
     volume = plugin.create_volume("root", **from_snapshot("image@v1"))
     assert connect_node(volume).pread(MIB, 0) == b"i" * MIB
 
@@ -256,18 +260,18 @@ def test_volume_and_snapshots_are_deleted_in_either_order(secure, tenant, plugin
     assert plugin.get_code("CreateSnapshot", source_volume_id=old, name="u") == "NOT_FOUND"
     new = plugin.create_volume("db", **from_snapshot(last))
     plugin.call_twice("DeleteSnapshot", snapshot_id=first)
-    assert list_cluster_volumes(cluster, tenant) == [old, new]
+    assert list_cluster_volumes(cluster, tenant) == [get_object_name(old), get_object_name(new)]
     delete_when_unused(plugin, last)
-    assert list_cluster_volumes(cluster, tenant) == [new]
+    assert list_cluster_volumes(cluster, tenant) == [get_object_name(new)]
     assert plugin.create_volume("db", **from_snapshot(last)) == new
     assert connect_node(new).pread(512, 0) == b"1" * 512
 
     plugin.unpublish_volume(new, "")
     plugin.call_twice("DeleteSnapshot", snapshot_id=create_snapshot(plugin, new, "s"))
-    cluster.run_command("snapshot", "create", f"{new}@nightly")
+    cluster.run_command("snapshot", "create", f"{get_object_name(new)}@nightly")
     call = plugin.start_call("DeleteVolume", volume_id=new)
     assert call.code() == grpc.StatusCode.FAILED_PRECONDITION and "nightly" in call.details()
-    cluster.run_command("snapshot", "delete", f"{new}@nightly")
+    cluster.run_command("snapshot", "delete", f"{get_object_name(new)}@nightly")
     plugin.call_twice("DeleteVolume", volume_id=new)
 
     volumes = [plugin.create_volume(f"concurrent-{index}") for index in range(20)]
@@ -282,20 +286,70 @@ def test_volume_and_snapshots_are_deleted_in_either_order(secure, tenant, plugin
     assert list_cluster_volumes(cluster, tenant) == []
 
 
+def test_id_of_a_deleted_volume_does_not_reach_its_successor(plugin, connect_node):
+    old = plugin.create_volume("db")
+    plugin.call_twice("DeleteVolume", volume_id=old)
+    plugin.restart_process()
+    new = plugin.create_volume("db")
+    plugin.call_twice("DeleteVolume", volume_id=old)
+    assert list_ids(plugin, "volume") == [new] != [old]
+
+    handle = connect_node(new)
+    plugin.unpublish_volume(old, "gateway-0")
+    handle.pwrite(b"1" * 512, 0)
+    snapshot = create_snapshot(plugin, new, "s")
+    for method, fields in [
+        ("ControllerPublishVolume",
+         dict(volume_id=old, node_id="gateway-0", volume_capability=BLOCK)),
+        ("ControllerExpandVolume", dict(volume_id=old, capacity_range={"required_bytes": 2 * MIB})),
+        ("ValidateVolumeCapabilities", dict(volume_id=old, volume_capabilities=[BLOCK])),
+        ("CreateVolume", dict(name="copy", volume_capabilities=[BLOCK], **from_volume(old))),
+        ("CreateSnapshot", dict(source_volume_id=old, name="s")),
+        ("CreateSnapshot", dict(source_volume_id=old, name="t")),
+    ]:
+        assert plugin.get_code(method, **fields) == "NOT_FOUND", method
+    assert list_ids(plugin, "snapshot", source_volume_id=old) == []
+    assert list_ids(plugin, "snapshot", source_volume_id=old, snapshot_id=snapshot) == []
+    [entry] = plugin.call_method("ListSnapshots").entries
+    assert (entry.snapshot.snapshot_id, entry.snapshot.source_volume_id) == (snapshot, new)
+
+
+@pytest.mark.parametrize("name_length", [1, 45])
+def test_id_of_a_deleted_snapshot_does_not_reach_its_successor(secure, name_length):
+    tenant = f"t{name_length}".ljust(28, "t")
+    secure.cluster.run_command("tenant", "set", tenant)
+    with run_controller(
+            secure.write_client_config(secure.issue_credential("provisioner", tenant))) as plugin:
+        name = "n" * name_length
+        volume = plugin.create_volume(name)
+        old = create_snapshot(plugin, volume, name)
+        plugin.call_twice("DeleteSnapshot", snapshot_id=old)
+        new = create_snapshot(plugin, volume, name)
+        plugin.call_twice("DeleteSnapshot", snapshot_id=old)
+        assert list_ids(plugin, "snapshot") == [new] != [old]
+        assert len(new) <= 128
+        assert list_ids(plugin, "snapshot", snapshot_id=old) == []
+        assert plugin.get_code("CreateVolume", name="copy", volume_capabilities=[BLOCK],
+                               **from_snapshot(old)) == "NOT_FOUND"
+        plugin.create_volume("copy", **from_snapshot(new))
+        delete_when_unused(plugin, new)
+        assert list_ids(plugin, "snapshot") == []
+
+
 def test_scheduled_snapshots_are_deleted_with_their_volume(secure, tenant, plugin):
     cluster = secure.cluster
     volume = plugin.create_volume("db")
     snapshot = create_snapshot(plugin, volume, "s")
-    cluster.run_command("snapshot", "schedule", "set", "often", "--volume", volume,
+    cluster.run_command("snapshot", "schedule", "set", "often", "--volume", get_object_name(volume),
                         "--every", "1s", "--keep", 100)
     wait_until(lambda: len(list_ids(plugin, "snapshot")) > 2, "the schedule has run twice")
     cluster.run_command("snapshot", "schedule", "delete", "often")
     protected, scheduled = [name for name in list_ids(plugin, "snapshot") if name != snapshot][:2]
     plugin.call_twice("DeleteVolume", volume_id=volume)
-    cluster.run_command("snapshot", "protect", protected)
+    cluster.run_command("snapshot", "protect", get_object_name(protected))
     assert plugin.get_code("DeleteSnapshot", snapshot_id=snapshot) == "FAILED_PRECONDITION"
     assert {protected, scheduled} <= set(list_ids(plugin, "snapshot"))
-    cluster.run_command("snapshot", "unprotect", protected)
+    cluster.run_command("snapshot", "unprotect", get_object_name(protected))
     plugin.call_twice("DeleteSnapshot", snapshot_id=snapshot)
     assert list_cluster_volumes(cluster, tenant) == []
 
@@ -359,7 +413,8 @@ def test_unpublishing_cancels_the_migration_of_a_killed_plugin(secure, plugin, c
         cluster.signal_process(name, signal.SIGSTOP)
     try:
         calls = [plugin.start_call("ControllerPublishVolume", node_id="gateway-1", **publication)]
-        wait_until(lambda: any("migrate_volumes" in line and volume in line for line in (
+        wait_until(lambda: any("migrate_volumes" in line and get_object_name(volume) in line
+                               for line in (
             cluster.directory / "logs/manager-0.log").read_text().splitlines()),
             "the manager has the request")
         plugin.restart_process()
@@ -375,6 +430,25 @@ def test_unpublishing_cancels_the_migration_of_a_killed_plugin(secure, plugin, c
     source.pwrite(b"1" * 512, 0)
     third = connect_node(volume, "gateway-2", SHARED_BLOCK, volume_context=MIGRATION)
     assert third.pread(512, 0) == b"1" * 512
+
+
+def test_migration_that_starts_after_the_unpublication_adds_no_writer(secure, plugin, connect_node):
+    """The CLI sends what a killed plugin's delayed request would."""
+    cluster = secure.cluster
+    volume = plugin.create_volume("vm", parameters=MIGRATION)
+    source = connect_node(volume, "gateway-0", SHARED_BLOCK, volume_context=MIGRATION)
+    old_export = plugin.publish_volume(volume, "gateway-1", SHARED_BLOCK, volume_context=MIGRATION)
+    plugin.unpublish_volume(volume, "gateway-1")
+    cluster.run_command("volume", "migrate", get_object_name(volume), "--to", "gateway-1")
+    with pytest.raises(nbd.Error):
+        connect_new_client(cluster.get_nbd_socket("gateway-1"), old_export)
+    source.pwrite(b"1" * 512, 0)
+    plugin.unpublish_volume(volume, "gateway-0")
+    assert_fenced(source)
+    assert plugin.get_code("ControllerPublishVolume", volume_id=volume, node_id="gateway-2",
+                           volume_capability=BLOCK) == "FAILED_PRECONDITION"
+    cluster.run_command("volume", "detach", get_object_name(volume))
+    assert connect_node(volume, "gateway-2").pread(512, 0) == b"1" * 512
 
 
 def test_silent_node_loses_only_the_unpublished_volumes(secure, plugin, connect_node):
@@ -462,7 +536,7 @@ def test_two_controllers_clone_the_same_volume(secure, tenant, plugin):
             if all(call.exception() for call in calls):
                 plugin.call_method("CreateVolume", **creation)
     assert len(list_cluster_volumes(secure.cluster, tenant)) == 11
-    assert secure.cluster.query_json("snapshot", "list", source) == []
+    assert secure.cluster.query_json("snapshot", "list", get_object_name(source)) == []
 
 
 def test_bad_settings_are_named(secure, tmp_path):

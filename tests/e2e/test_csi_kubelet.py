@@ -12,7 +12,8 @@ import pytest
 
 from conftest import manage_cluster
 from support.cluster import MIB, connect_new_client, run_program, wait_until
-from support.csi import BLOCK, FILE_SYSTEM, MIGRATION, SHARED_BLOCK, make_capability, run_controller
+from support.csi import (BLOCK, FILE_SYSTEM, MIGRATION, SHARED_BLOCK, get_object_name,
+                         make_capability, run_controller)
 from support.kubernetes import BUSYBOX_IMAGE, MANIFESTS, NODE_NAME, Kubernetes
 from support.s3 import enter_network_namespace
 from support.tls import TlsCluster
@@ -90,7 +91,8 @@ class NodeVolume:
     def unstage_volume(self):
         self.node.call_twice("NodeUnstageVolume", **self.staging)
         assert self.run_command("find . -mindepth 1") == "./staging"
-        self.run_command(f"! grep -s {self.id}: /dev/null /sys/block/nbd*/backend")
+        self.run_command(f"! grep -s {get_object_name(self.id)}: /dev/null "
+                         "/sys/block/nbd*/backend")
 
     def get_usage(self, target):
         return self.node.call_method("NodeGetVolumeStats", volume_id=self.id,
@@ -122,7 +124,7 @@ def test_controller_runs_in_the_container_of_its_manifest(kubernetes, make_clust
         kubernetes.guest.run_command(
             f"ln -s /var/lib/kubelet/pods/{pod_id}/volumes/kubernetes.io~empty-dir/socket /run/pod")
         plugin = kubernetes.connect_plugin(7002, "/run/pod/csi.sock")
-        assert plugin.create_volume("db") == "kubernetes/db.0"
+        assert get_object_name(plugin.create_volume("db")) == "kubernetes/db.0"
         kubernetes.run_kubectl("delete", "pod", "controller", "--wait=false")
 
 
@@ -362,7 +364,7 @@ def test_pod_keeps_its_writes_through_failures(kubernetes, controller, tmp_path)
     kubernetes.run_kubectl("delete", "pod", "idle", "--wait=false")
     wait_for_attachments(kubernetes, ids)
     assert sorted(line.split(":")[1] for line in guest.run_command(
-        "cat /sys/block/nbd*/backend").split()) == sorted(ids.values())
+        "cat /sys/block/nbd*/backend").split()) == sorted(map(get_object_name, ids.values()))
 
     # With one copy, requests wait for longer than the kernel's timeout.
     timeout_count = "$(dmesg | grep -c 'Connection timed out')"

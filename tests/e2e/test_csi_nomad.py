@@ -3,12 +3,13 @@
 import contextlib
 import json
 import os
+import re
 import subprocess
 
 import pytest
 
 from support.cluster import BINARY, MIB, run_program, wait_until
-from support.csi import make_socket_directory
+from support.csi import get_object_name, make_socket_directory
 from support.s3 import enter_network_namespace
 
 # By default Nomad asks the clouds' metadata services, and checks for updates.
@@ -116,21 +117,21 @@ def test_nomad_creates_snapshots_clones_expands_and_deletes(make_cluster):
             cluster.run_command("volume", "detach", name, "--force")
 
         volume = nomad.create_volume("db", "1MiB")
-        with attach_volume(volume):
-            cluster.write_export(volume, b"1" * MIB)
+        volume_name = get_object_name(volume)
+        with attach_volume(volume_name):
+            cluster.write_export(volume_name, b"1" * MIB)
             nomad.run_command("volume", "snapshot", "create", "db", "monday")
-            cluster.write_export(volume, b"2" * MIB)
-        snapshot = f"{volume}@csi.monday"
-        assert snapshot in nomad.run_command(
-            "volume", "snapshot", "list", "-verbose", "-plugin", "steadydisk").stdout
+            cluster.write_export(volume_name, b"2" * MIB)
+        [snapshot] = re.findall(rf"{volume_name}@csi\.monday~\d+", nomad.run_command(
+            "volume", "snapshot", "list", "-verbose", "-plugin", "steadydisk").stdout)
         copy = nomad.create_volume("copy", "1MiB", f'clone_id = "{volume}"')
         assert nomad.create_volume("copy", "2MiB", f'clone_id = "{volume}"') == copy
         assert nomad.query_json("volume", "copy")["Capacity"] == 2 * MIB
         nomad.run_command("volume", "delete", "db")
         restored = nomad.create_volume("restored", "1MiB", f'snapshot_id = "{snapshot}"')
         for name, expected in [(restored, b"1" * MIB), (copy, b"2" * MIB + bytes(MIB))]:
-            with attach_volume(name):
-                cluster.assert_contents(name, expected)
+            with attach_volume(get_object_name(name)):
+                cluster.assert_contents(get_object_name(name), expected)
         for name in ("copy", "restored"):
             nomad.run_command("volume", "delete", name)
         nomad.run_command("volume", "snapshot", "delete", "steadydisk", snapshot)

@@ -25,6 +25,11 @@ FILE_SYSTEM = make_capability(mount={})
 SHARED_BLOCK = make_capability("MULTI_NODE_MULTI_WRITER")
 
 
+def get_object_name(object_id: str) -> str:
+    """Returns the name that the CLI has for a volume's or snapshot's id."""
+    return object_id.partition("~")[0]
+
+
 class CsiClient:
     def __init__(self, socket_path: Path) -> None:
         self.messages, _ = generate_modules(SCHEMA)
