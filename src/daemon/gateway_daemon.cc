@@ -9,6 +9,7 @@
 #include <sys/syscall.h>
 
 #include "daemon/file_audit_log.h"
+#include "daemon/heap_reserve.h"
 #include "daemon/service_manager.h"
 #include "daemon/vhost_user_service.h"
 #include "encryption/locked_key_cache.h"
@@ -340,6 +341,7 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
             : accept_successors();
   Timer watchdog(runtime.loop);
   restart_watchdog(watchdog);
+  HeapReserve heap_reserve(runtime.loop);
   spdlog::info("starting gateway {} on {}", gateway.name, (*server)->get_address());
   return (*process)->run_loop();
 }

@@ -25,6 +25,14 @@ void prepare_huge_page_heap() {
 #endif
 }
 
+bool has_tcmalloc() {
+#ifdef USE_TCMALLOC
+  return true;
+#else
+  return false;
+#endif
+}
+
 size_t get_free_heap_bytes() {
   size_t free_bytes = 0;
 #ifdef USE_TCMALLOC

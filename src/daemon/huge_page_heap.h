@@ -11,6 +11,7 @@ namespace steadydisk {
 // uses small pages. It does nothing without tcmalloc. See journal/request-cost.md.
 void prepare_huge_page_heap();
 
+bool has_tcmalloc();
 // The resident pages that the heap holds for later allocations. Zero without tcmalloc.
 size_t get_free_heap_bytes();
 

@@ -8,6 +8,7 @@
 #include "config/label.h"
 #include "config/units.h"
 #include "daemon/fault_signal_listener.h"
+#include "daemon/heap_reserve.h"
 #include "daemon/huge_page_heap.h"
 #include "io/profiled_device.h"
 #include "node/node.h"
@@ -135,6 +136,7 @@ Result<> run_node(DaemonProcess& process, std::unique_ptr<Device> device,
   PacedScheduler scheduler(runtime.loop, scheduler_options);
   spdlog::info("starting node {} on {}", options.name, options.listen_address);
   Node service(runtime, *device, scheduler, options, process.make_fatal_error_handler());
+  HeapReserve heap_reserve(runtime.loop);
   return process.run_loop();
 }
 
