@@ -18,8 +18,13 @@ namespace {
 constexpr Duration kRedundancyTimeout = 3min;
 constexpr Duration kAdminTimeout = 5min;
 constexpr uint32_t kVerifiedSnapshotCount = 16;
-// An allowance for each daemon's memory. The generator's samples get 1 GiB at full scale.
+// An allowance for each daemon's memory.
 constexpr uint64_t kProcessMemoryBytes = 64 * kMiB;
+
+// An allowance for the generator's samples, and for whatever else grows under the load.
+uint64_t get_sample_memory_bytes(const BenchOptions& options) {
+  return static_cast<uint64_t>(options.scale * kGiB);
+}
 
 std::string format_volume_name(uint32_t disk_index) { return fmt::format("disk-{}", disk_index); }
 
@@ -81,6 +86,9 @@ ClusterRun::ClusterRun(Report& report, const BenchOptions& options, ClusterShape
   }
   add_volumes(shape_.disk_count, volume_bytes, disk_options);
   wait_for_redundancy(0);
+  if (!is_aborted()) {
+    prefault_free_memory(get_sample_memory_bytes(options_));
+  }
 }
 
 ClusterRun::~ClusterRun() { destroy_cluster(); }
@@ -112,7 +120,7 @@ void ClusterRun::start_cluster() {
     report_.setup["program"] = *options_.program_path;
   }
   const uint64_t memory_bytes = (shape_.node_count + shape_.gateway_count) * kProcessMemoryBytes +
-                                static_cast<uint64_t>(options_.scale * kGiB);
+                                get_sample_memory_bytes(options_);
   const auto directory =
       check_available_space(parent, shape_.node_count * shape_.capacity_bytes, memory_bytes)
           .and_then([&] { return create_temporary_directory(parent); });

@@ -1,6 +1,7 @@
 #include "bench/harness/host.h"
 
 #include <linux/magic.h>
+#include <sys/mman.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -47,6 +48,14 @@ Result<> check_available_memory(uint64_t required_bytes) {
                       format_size(required_bytes), format_size(available_kib * 1024));
   }
   return {};
+}
+
+void prefault_free_memory(uint64_t size_bytes) {
+  void* memory = mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+  if (memory != MAP_FAILED) {
+    munmap(memory, size_bytes);
+  }
 }
 
 Result<> check_available_space(const std::filesystem::path& directory, uint64_t file_bytes,

@@ -16,6 +16,9 @@ bool is_interrupted();
 
 bool is_on_tmpfs(const std::filesystem::path& directory);
 Result<> check_available_memory(uint64_t required_bytes);
+// Touches and frees that much memory. A virtual machine's kernel may initialize memory only at its
+// first use, which stops every CPU for milliseconds. See journal/loop-stalls.md.
+void prefault_free_memory(uint64_t size_bytes);
 // On tmpfs, `file_bytes` also count as memory.
 Result<> check_available_space(const std::filesystem::path& directory, uint64_t file_bytes,
                                uint64_t memory_bytes);
