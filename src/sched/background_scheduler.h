@@ -57,8 +57,8 @@ class BackgroundScheduler {
   // bounds the number of steps that it has queued.
   virtual void submit_step(WorkClass work_class, size_t cost_bytes, Step step) = 0;
 
-  // Runs a further part of a step, such as sending what it has read, after the foreground events
-  // that are ready. It runs within a few milliseconds, possibly inside this call.
+  // Runs work that needs no pacing, such as sending what a step has read, after the foreground
+  // events that are ready. It runs within a few milliseconds, possibly inside this call.
   virtual void continue_step(Callback<> continuation) = 0;
 
   // How many bytes a step should transfer now: a multiple of 4 KiB, at most 128 KiB.

@@ -77,6 +77,20 @@ TEST_F(InlineDataTest, LoneWriteIsDurableAfterOneDeviceWrite) {
   }
 }
 
+TEST_F(InlineDataTest, WriteBackStartsAfterTheAcknowledgement) {
+  world.run_for(1s);
+  const uint64_t initial_bytes = store->get_statistics().device_written_bytes;
+  const auto count_written_blocks = [&] {
+    return (store->get_statistics().device_written_bytes - initial_bytes) / kBlockSize;
+  };
+  uint64_t acknowledged_block_count = 0;
+  ASSERT_TRUE(append_operation(make_write({0, 2}, 1)));
+  store->sync([&] { acknowledged_block_count = count_written_blocks(); });
+  world.run_for(10ms);
+  EXPECT_EQ(acknowledged_block_count, 3);  // The record.
+  EXPECT_EQ(count_written_blocks(), 5);
+}
+
 TEST_F(InlineDataTest, ReadDuringWriteBackReturnsTheData) {
   commit_operation(make_write({0, 1}, 1));
   commit_with_slow_write_back(make_write({1, 2}, 1), 1h);

@@ -97,14 +97,17 @@ void DataArea::write_back_slots(std::vector<BlockWrite> writes, Callback<> on_do
       }
     }
   }
-  device_.write_volatile_blocks(std::move(writes),
-                                [this, slots, on_done = std::move(on_done)]() mutable {
-                                  for (const Slot slot : slots) {
-                                    unwritten_blocks_.erase(slot);
-                                    unpin_slot(slot);
-                                  }
-                                  on_done();
-                                });
+  auto finish_writes = [this, slots = std::move(slots), on_done = std::move(on_done)]() mutable {
+    for (const Slot slot : slots) {
+      unwritten_blocks_.erase(slot);
+      unpin_slot(slot);
+    }
+    on_done();
+  };
+  device_.run_after_foreground(
+      [this, writes = std::move(writes), finish_writes = std::move(finish_writes)]() mutable {
+        device_.write_volatile_blocks(std::move(writes), std::move(finish_writes));
+      });
 }
 
 void DataArea::free_slots(std::vector<Slot> slots) {

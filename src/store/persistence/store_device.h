@@ -73,6 +73,11 @@ class StoreDevice {
   void defer_callback(Function function) {
     loop_.defer(bind_callback(std::move(function)));
   }
+  // Runs `function` after the foreground events that are ready, possibly inside this call.
+  template <typename Function>
+  void run_after_foreground(Function function) {
+    scheduler_.continue_step(bind_callback(std::move(function)));
+  }
 
   uint64_t get_size() const { return device_.get_size(); }
   Duration get_delay() const;
