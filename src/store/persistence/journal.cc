@@ -16,11 +16,19 @@ constexpr size_t kMaxBatchBytes = size_t{15} << 10;
 constexpr size_t kCongestedBatchCount = 8;
 constexpr Duration kUncongestedLatency = 1ms;
 
-std::vector<std::byte> concatenate_data(const std::vector<BlockWrite>& writes) {
-  std::vector<std::byte> data;
+Buffer concatenate_data(const std::vector<BlockWrite>& writes) {
+  if (writes.size() == 1 && writes.front().buffers.size() == 1) {
+    return writes.front().buffers.front();
+  }
+  size_t block_count = 0;
+  for (const BlockWrite& write : writes) {
+    block_count += write.block_count;
+  }
+  Buffer data = Buffer::allocate(block_count * kBlockSize);
+  std::byte* end = data.data();
   for (const BlockWrite& write : writes) {
     for (const Buffer& buffer : write.buffers) {
-      data.insert(data.end(), buffer.data(), buffer.data() + buffer.size());
+      end = std::copy_n(buffer.data(), buffer.size(), end);
     }
   }
   return data;
@@ -230,7 +238,7 @@ void Journal::write_batch(Batch& batch) {
 
 void Journal::write_record(Batch& batch) {
   const IoClass io_class = batch.slot_count == 0 ? IoClass::kMetadata : IoClass::kForeground;
-  const std::vector<std::byte> inline_data = concatenate_data(batch.data_writes);
+  const Buffer inline_data = concatenate_data(batch.data_writes);
   std::vector<BlockWrite> writes;
   const uint64_t record_position = batch.position + batch.padding_block_count;
   for (uint64_t position = batch.position; position < record_position; ++position) {
@@ -238,8 +246,9 @@ void Journal::write_record(Batch& batch) {
     append_slot_writes({&block, 1},
                        encode_journal_record(identity_, position, durable_position_, {}), writes);
   }
-  const Buffer record = encode_journal_record(identity_, record_position, durable_position_,
-                                              batch.payload, inline_data, batch.version);
+  const Buffer record =
+      encode_journal_record(identity_, record_position, durable_position_, batch.payload,
+                            inline_data.get_bytes(), batch.version);
   for (uint64_t position = record_position; position < batch.end_position;) {
     const uint64_t count =
         std::min(batch.end_position - position, ring_.count_blocks_before_wrap(position));

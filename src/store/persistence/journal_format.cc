@@ -24,7 +24,6 @@ struct SectorHeader {
 constexpr size_t kSectorSize = 512;
 constexpr size_t kSectorsPerBlock = kBlockSize / kSectorSize;
 constexpr size_t kPieceSize = kSectorSize - sizeof(SectorHeader);
-static_assert(kPieceSize % sizeof(uint64_t) == 0);
 constexpr size_t kDataSectorsPerParitySector = 64;
 
 size_t count_pieces(size_t payload_size) {
@@ -37,13 +36,11 @@ bool needs_parity(size_t payload_size, size_t inline_block_count, FormatVersion 
          (inline_block_count > 0 || 2 * count_pieces(payload_size) > kSectorsPerBlock);
 }
 
-void xor_piece(std::byte* __restrict destination, const std::byte* __restrict source) {
-  for (size_t offset = 0; offset < kPieceSize; offset += sizeof(uint64_t)) {
-    std::array<uint64_t, 2> words{};
-    std::memcpy(words.data(), destination + offset, sizeof(uint64_t));
-    std::memcpy(&words[1], source + offset, sizeof(uint64_t));
-    words[0] ^= words[1];
-    std::memcpy(destination + offset, words.data(), sizeof(uint64_t));
+// At -O2, GCC vectorizes the loop only if kSize is a multiple of the vector size.
+template <size_t kSize>
+void xor_bytes(std::byte* __restrict destination, const std::byte* __restrict source) {
+  for (size_t offset = 0; offset < kSize; ++offset) {
+    destination[offset] ^= source[offset];
   }
 }
 
@@ -133,22 +130,24 @@ Buffer encode_journal_record(JournalIdentity identity, uint64_t position, uint64
           needs_parity(payload.size(), inline_data.size() / kBlockSize, version) ? 1U : 0U,
       .inline_block_count = static_cast<uint32_t>(inline_data.size() / kBlockSize)};
   const RecordLayout layout(header);
-  Buffer record = Buffer::allocate_zeroed(layout.block_count * kBlockSize);
+  Buffer record = Buffer::allocate(layout.block_count * kBlockSize);
   for (size_t number = 0; number < layout.count_sectors(); ++number, ++header.number) {
     const auto sector = record.get_bytes().subspan(number * kSectorSize, kSectorSize);
-    std::memcpy(sector.data(), &header, sizeof(header));
-    std::byte* const piece = &sector[sizeof(header)];
     if (number < layout.parity_start) {
       const auto rest = number < layout.data_start
                             ? payload.subspan(number % layout.payload_piece_count * kPieceSize)
                             : inline_data.subspan((number - layout.data_start) * kPieceSize);
-      std::copy_n(rest.begin(), std::min(rest.size(), kPieceSize), piece);
+      const auto piece = sector.subspan(sizeof(header));
+      std::fill(std::copy_n(rest.begin(), std::min(rest.size(), kPieceSize), piece.begin()),
+                piece.end(), std::byte{0});
     } else {
+      std::ranges::fill(sector, std::byte{0});
       const size_t stride = layout.count_parity_sectors();
       for (size_t distance = stride; distance <= number; distance += stride) {
-        xor_piece(piece, piece - distance * kSectorSize);
+        xor_bytes<kSectorSize>(sector.data(), sector.data() - distance * kSectorSize);
       }
     }
+    std::memcpy(sector.data(), &header, sizeof(header));
     const uint64_t hash = hash_sector(sector, identity.store_id);
     std::memcpy(sector.data(), &hash, sizeof(hash));
   }
@@ -271,7 +270,7 @@ bool JournalReader::read_piece(const RecordLayout& layout, size_t number,
   for (size_t other = number % stride; other < layout.count_sectors(); other += stride) {
     const Sector sector = read_sector(other);
     if (sector.kind == SectorKind::kCurrent) {
-      xor_piece(sum.data(), sector.piece);
+      xor_bytes<kPieceSize>(sum.data(), sector.piece);
     } else if (other != number) {
       return false;
     }
