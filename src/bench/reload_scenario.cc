@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "bench/harness/cpu_pinning.h"
 #include "bench/scenarios.h"
 #include "bench/storm.h"
 
@@ -37,6 +38,7 @@ void report_overlapping_writes(Report& report, const ClusterRun& run,
 
 void run_reload(Report& report, const BenchOptions& options) {
   ClusterRun run(report, options, scale_shape(make_storm_shape(), options));
+  const DaemonPinning pinning(report, options, run);
   run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
   run_idle_phase(run, options);
 

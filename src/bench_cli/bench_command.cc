@@ -167,7 +167,7 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
         "Skip the separate clusters that some targets compare with");
   }
   if (scenario.run == bench::run_storm || scenario.run == bench::run_aged ||
-      scenario.run == bench::run_rack) {
+      scenario.run == bench::run_rack || scenario.run == bench::run_reload) {
     command.add_flag_callback(
         "--no-pinning", [&options] { options.pins_daemons = false; },
         "Let nodes and gateways share all CPUs with the other processes");
