@@ -100,7 +100,7 @@ double time_transfer(ClusterRun& run,
 
 void run_backup(Report& report, const BenchOptions& options) {
   ClusterRun run(report, options, scale_shape(make_storm_shape(), options));
-  const DaemonPinning pinning(report, options, run, /*isolates_load=*/true);
+  const DaemonPinning pinning(report, options, run);
   BackupRepository repository(run);
   std::optional<StandbySite> site(std::in_place, report, options, run);
   BackupMonitor monitor(run, repository, *site);

@@ -78,8 +78,7 @@ void set_allowed_cpus(pid_t pid, const CpuList& cpus) {
   }
 }
 
-DaemonPinning::DaemonPinning(Report& report, const BenchOptions& options, const ClusterRun& run,
-                             bool isolates_load) {
+DaemonPinning::DaemonPinning(Report& report, const BenchOptions& options, const ClusterRun& run) {
   const std::vector<pid_t> node_pids = run.list_pids("node");
   const std::vector<pid_t> gateway_pids = run.list_pids("gateway");
   auto assignment = assign_cpus(cpus_, node_pids.size(), gateway_pids.size(),
@@ -90,7 +89,7 @@ DaemonPinning::DaemonPinning(Report& report, const BenchOptions& options, const 
   }
   report.setup["pinned"] = true;
   const std::vector<CpuList> load_cpus =
-      take_cpus(assignment->shared_cpus, isolates_load ? run.get_shape().thread_count : 0, 1);
+      take_cpus(assignment->shared_cpus, run.get_shape().thread_count, 1);
   for (size_t index = 0; index < node_pids.size(); ++index) {
     // A TLS handshake on the I/O thread's CPU would stall it for milliseconds.
     set_allowed_cpus(node_pids[index], assignment->shared_cpus);

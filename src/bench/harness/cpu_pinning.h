@@ -35,10 +35,9 @@ void set_allowed_cpus(pid_t pid, const CpuList& cpus);
 // the kernel wakes other threads on a polling daemon's CPU. See journal/daemon-pinning.md.
 class DaemonPinning {
  public:
-  // With `isolates_load`, each thread of the load generator gets one of the shared CPUs to itself.
-  // That stands for a worker and a second site on hosts of their own.
-  DaemonPinning(Report& report, const BenchOptions& options, const ClusterRun& run,
-                bool isolates_load = false);
+  // Each thread of the load generator gets one of the shared CPUs to itself, because its delays
+  // count as the cluster's latency.
+  DaemonPinning(Report& report, const BenchOptions& options, const ClusterRun& run);
   DaemonPinning(const DaemonPinning&) = delete;
   DaemonPinning& operator=(const DaemonPinning&) = delete;
   ~DaemonPinning();
