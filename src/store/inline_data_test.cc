@@ -287,6 +287,7 @@ class InlinePolicyTest : public testing::Test {
                              size_t bulk_block_count = 0) {
     int inline_count = 0;
     for (int count = 0; count < 10'000; ++count, now += interval) {
+      policy.record_utilization(now, utilization);
       inline_count += policy.decide_batch(now, block_count, bulk_block_count) ? 1 : 0;
       policy.record_latency(latency);
     }
@@ -295,6 +296,7 @@ class InlinePolicyTest : public testing::Test {
 
   InlinePolicy policy;
   Instant now;
+  double utilization = 0;
 };
 
 TEST_F(InlinePolicyTest, NeedsSlowDurableWrites) {
@@ -306,6 +308,25 @@ TEST_F(InlinePolicyTest, PausesUnderHeavyLoad) {
   EXPECT_GE(measure_inline_percent(50us, 200us), 99);
   EXPECT_LE(measure_inline_percent(100us, 200us, 32), 1);
   EXPECT_GE(measure_inline_percent(1ms, 200us), 95);
+}
+
+TEST_F(InlinePolicyTest, PausesWhileTheThreadIsSaturated) {
+  utilization = 0.95;
+  EXPECT_GE(measure_inline_percent(1ms, 200us), 99);
+  utilization = 1;
+  EXPECT_LE(measure_inline_percent(1ms, 200us), 1);
+  utilization = 0.95;
+  EXPECT_EQ(measure_inline_percent(1ms, 200us), 0);
+  utilization = 0.85;
+  EXPECT_EQ(measure_inline_percent(1ms, 200us), 100);
+}
+
+TEST_F(InlinePolicyTest, OneSaturatedLoadWindowCausesNoPause) {
+  measure_inline_percent(1ms, 200us);
+  policy.record_utilization(now, 1);
+  now += StallDetector::kLoadWindow;
+  policy.record_utilization(now, 1);
+  EXPECT_TRUE(policy.decide_batch(now, 2, 0));
 }
 
 TEST_F(InlinePolicyTest, BulkWriterLeavesSmallBatchesInline) {

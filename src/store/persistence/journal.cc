@@ -146,6 +146,8 @@ void Journal::collect_pending_slots(std::vector<Slot>& slots) const {
 }
 
 bool Journal::decide_inlining(const Batch& batch) {
+  inline_policy_.record_utilization(loop_.get_time(),
+                                    loop_.get_stall_detector().get_load().utilization);
   // Ordinary records fill the last quarter more slowly, so that no batch waits for a checkpoint.
   const uint64_t required_position =
       batch.position + count_journal_blocks(batch.payload.size(), batch.slot_count, batch.version) +
