@@ -112,7 +112,7 @@ Three alternating runs each at full size with TLS and `--no-baselines`, on a 32-
 The two runs that meet the ratios had stalls in their idle phases, which flatter them. The run without such stalls misses both.
 
 **The largest remaining cause of late writes is `gateway_stall`**: 181 of the 188 that the gateways recorded, all outside the rebuild. Release 0.2.1 has it too, and so had a run without network threads.
-Whether the gateway or the VM stalls was not traced. Nor were these runs' idle takeovers, which are more than in the traced ones. The rebuild is 11% slower than in 0.2.1. Its rate follows the threads' idle time,
+That was [traced later](loop-stalls.md). These runs' idle takeovers, which are more than in the traced ones, were not. The rebuild is 11% slower than in 0.2.1. Its rate follows the threads' idle time,
 of which inline writes probably take some.
 
 | With a second failure | 0.2.1 | Now | Now, unpinned | Target |
