@@ -35,8 +35,8 @@ class DataArea {
 
   // Reads and verifies up to kMaxTransferBlocks. `on_done` never runs inside the call.
   void read_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done);
-  // Writes data that is already durable in the journal, without a flush, and after the requests that
-  // are ready. Until `on_done`, reads of its slots are served from memory.
+  // Writes data that is already durable in the journal, without a flush, and after the requests
+  // that are ready. Until `on_done`, reads of its slots are served from memory.
   void write_back_slots(std::vector<BlockWrite> writes, Callback<> on_done);
   // Frees each of `slots` once no read or write-back of that slot is in flight.
   void free_slots(std::vector<Slot> slots);
