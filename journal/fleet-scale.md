@@ -100,6 +100,18 @@ A snapshot or a deletion is a commit on three nodes, like a write. 24,000 of the
 to the 10,000 writes a second, on cores that 400 nodes share. Fewer commits are the next step: a
 deletion could ride on the group's next snapshot. The spike at the start of the backfills remains.
 
+## Release 0.3.0 on one machine
+
+**`bench fleet` fails at full size.** Its first run with TLS and eight groups for each disk, on an idle 32-core machine, did not create about 330 of the 12,000 volumes, so no phase ran. The nodes used
+3,500 core-seconds, and the largest had 1,383 descriptors. At a quarter of the size on 12 disturbed cores, 9 of the first volumes timed out too, and 74% of the nodes' profile was in libcrypto, mostly big-number arithmetic.
+
+The first groups connect nearly every pair of nodes. By calculation, up to 277,000 connections with this machine's [P-384 handshakes](tls.md#handshakes) take 42 s of 32 cores, and `request_timeout` is 20 s.
+On 400 separate hosts that is 3 s of a core each, and creation succeeded. Not tried: X25519, a window of creations that starts small, and fewer connections for each pair.
+
+`control-plane --three-racks` with TLS ran once at `fedb401d`, on a loaded machine. Every group had three racks 42 s after the return, against a target of 120, and no copy was discarded. A group had two voters for 20 s on average.
+With 1,000 hosts, starting took 32 s and creation 175 s there, and the run was stopped before the failover. **That target is unmeasured with TLS and spares.** At 400 hosts, creation took 34 s before
+[the reordered repair](separate-hosts.md#4-64-hosts-a-racks-third-voters) and 35 s after it, side by side.
+
 ## Separate machines
 
 These runs are of release 0.1.0, and `docs/reference/performance.md` of release 0.2.1 has their table. [separate-hosts.md](separate-hosts.md) has later ones. What else they showed:
