@@ -109,10 +109,12 @@ void DispatchWindow::adapt_limit(const Sample& sample, Duration interval, Instan
   // requests yield less, or a busy database would get no more than each of a hundred copies.
   const double divisor = std::clamp(sample.flow_count, 1.0, sample.get_relative_size());
   // The small requests of a few busy volumes spread over their groups, each of which has a queue.
+  // An excess flow fills these queues, so its groups on one node count once.
+  const size_t queue_count =
+      std::min<size_t>(kGroupsPerStripe, is_excess(now) ? sample.node_count : kGroupsPerStripe);
   const double group_factor =
-      kGroupsPerStripe / std::max(sample.get_relative_size(), sample.flow_count);
-  const double share = queued_cost_ *
-                       std::max(is_excess(now) ? 1 : group_factor, sample.get_path_factor()) /
+      static_cast<double>(queue_count) / std::max(sample.get_relative_size(), sample.flow_count);
+  const double share = queued_cost_ * std::max(group_factor, sample.get_path_factor()) /
                        std::max(divisor, sample.overload_ratio);
 
   // The limit at most halves in one round, which keeps the feedback stable. It follows small

@@ -60,6 +60,7 @@ class DispatchWindow {
     double flow_count = 1;      // How many flows divide `queued_cost`.
     Duration path_latency{};    // The lowest that the gateway has seen, which no overload raises.
     double overload_ratio = 1;  // See SharedWindow::record_queueing().
+    size_t node_count = 1;      // Of the primaries that the gateway has used.
   };
 
   DispatchWindow(size_t queued_cost, size_t initial_limit)

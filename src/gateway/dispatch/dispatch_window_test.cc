@@ -150,7 +150,7 @@ TEST_F(DispatchWindowTest, LastingOverloadLeavesOnePieceOfEachFlowInFlight) {
 }
 
 // The limit after 2 s of 8 KiB requests at 20,000 a second, each with 1 ms of jitter.
-size_t compute_limit_under_jitter(bool is_excess, Duration path_latency) {
+size_t compute_limit_under_jitter(bool is_excess, Duration path_latency, size_t node_count = 1) {
   DispatchWindow window(kQueuedReadCost, DispatchWindow::kBurstLimit);
   window.record_arrival(get_transfer_cost(8 << 10), /*has_backlog=*/is_excess, Instant(1h));
   for (Instant now(1h); now < Instant(1h + 2s); now += 50us) {
@@ -158,7 +158,8 @@ size_t compute_limit_under_jitter(bool is_excess, Duration path_latency) {
                           .request_bytes = 8 << 10,
                           .latency = path_latency * 5 / 4 + 1ms,
                           .base_latency = path_latency,
-                          .path_latency = path_latency},
+                          .path_latency = path_latency,
+                          .node_count = node_count},
                          now);
   }
   return window.get_limit();
@@ -168,6 +169,13 @@ TEST(DispatchWindowJitterTest, JitterThrottlesOnlyAnExcessFlowOnAShortPath) {
   EXPECT_LT(compute_limit_under_jitter(/*is_excess=*/true, 200us), kQueuedReadCost);
   EXPECT_EQ(compute_limit_under_jitter(/*is_excess=*/false, 200us), DispatchWindow::kBurstLimit);
   EXPECT_EQ(compute_limit_under_jitter(/*is_excess=*/true, 2ms), DispatchWindow::kBurstLimit);
+}
+
+TEST(DispatchWindowJitterTest, ExcessFlowKeepsAQueueAtEachNode) {
+  EXPECT_LT(compute_limit_under_jitter(/*is_excess=*/true, 200us, /*node_count=*/3),
+            kQueuedReadCost);
+  EXPECT_EQ(compute_limit_under_jitter(/*is_excess=*/true, 200us, /*node_count=*/12),
+            DispatchWindow::kBurstLimit);
 }
 
 }  // namespace

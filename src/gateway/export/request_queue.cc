@@ -466,6 +466,8 @@ void RequestQueue::record_latency(Piece& piece, BaseLatency& base_latency, Durat
       .flow_count = std::max(context_.limited_logs.get_rate(now) + other_flow_count,
                              request.is_write() ? kMinWriteFlowCount : 1)};
   sample.path_latency = context_.min_latency = std::min(context_.min_latency, latency);
+  sample.node_count =
+      (request.is_write() ? context_.base_write_latencies : context_.base_read_latencies).size();
   sample.overload_ratio = context_.shared_window.record_queueing(sample, now);
   request.flow->window.record_sample(sample, now);
   if (piece.reservation) {
