@@ -11,6 +11,8 @@ constexpr int kExpiryRatio = 4;
 // Small requests share packets and journal writes only while they queue, and without that a node
 // serves a third fewer. A longer delay takes the base load's p99 above a database's write timeout.
 constexpr Duration kBatchingDelay = 2500us;
+// Eight requests of 8 KiB, which have the data of one piece.
+constexpr size_t kMinBatchCost = 2 * kMaxPieceBytes;
 // One turn in this many is not deferrable, and so measures the delay that the base load meets.
 constexpr uint64_t kTurnsPerSample = 8;
 

@@ -20,8 +20,6 @@ namespace steadydisk {
 class SharedWindow {
  public:
   static constexpr size_t kFlowCount = 8;
-  // Eight requests of 8 KiB, which have the data of one piece.
-  static constexpr size_t kMinBatchCost = 2 * kMaxPieceBytes;
 
   // One flow. It must not outlive the window.
   class Member {

@@ -192,9 +192,9 @@ void RequestQueue::admit_request(std::list<Request>::iterator request, Instant n
   } else if (const std::optional<FlowIndex> index = select_flow(*request)) {
     Flow& flow = flows_[*index];
     const size_t cost = get_transfer_cost(request->get_data_bytes());
-    // A copy's requests all collect in its slower flow. The other one is no base load either.
+    // A closed loop's requests all collect in its slower flow. The other is no base load either.
     const bool follows_excess =
-        cost > SharedWindow::kMinBatchCost && *index != kAppendFlow &&
+        *index != kAppendFlow &&
         std::ranges::any_of(flows_, &SharedWindow::Member::needs_turn, &Flow::member);
     flow.window.record_arrival(cost, !flow.waiting.empty() || follows_excess, now);
     enqueue_request(request, flow);
