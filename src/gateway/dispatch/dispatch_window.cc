@@ -109,11 +109,12 @@ void DispatchWindow::adapt_limit(const Sample& sample, Duration interval, Instan
   // requests yield less, or a busy database would get no more than each of a hundred copies.
   const double divisor = std::clamp(sample.flow_count, 1.0, sample.get_relative_size());
   // The small requests of a few busy volumes spread over their groups, each of which has a queue.
-  // An excess flow fills these queues, so its groups on one node count once.
-  const size_t queue_count =
-      std::min<size_t>(kGroupsPerStripe, is_excess(now) ? sample.node_count : kGroupsPerStripe);
-  const double group_factor =
-      static_cast<double>(queue_count) / std::max(sample.get_relative_size(), sample.flow_count);
+  // An excess flow fills these queues, of which kReplicaCount nodes have only one for writes.
+  const double added_node_count = static_cast<double>(sample.node_count) - kReplicaCount;
+  const double queue_count = is_excess(now)
+                                 ? std::clamp<double>(1 + added_node_count, 1, kGroupsPerStripe)
+                                 : kGroupsPerStripe;
+  const double group_factor = queue_count / std::max(sample.get_relative_size(), sample.flow_count);
   const double share = queued_cost_ * std::max(group_factor, sample.get_path_factor()) /
                        std::max(divisor, sample.overload_ratio);
 
