@@ -1,5 +1,7 @@
 # Base load before excess
 
+[Goodput under overload](overload-goodput.md) has since changed the base load and the shared window, and added a priority at the nodes.
+
 ## Problem
 
 With the traffic of `overload`, the quiet disks' write p50 rose from 0.6 to 59 ms, and their p99 from 1.8 ms to **3.2 s**. There were two causes.
