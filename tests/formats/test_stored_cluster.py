@@ -60,7 +60,10 @@ def test_stored_cluster_opens_whole(archive_name, stored_cluster, tmp_path):
 
     cluster.resume_cluster()
     cluster.wait_until_healthy()
-    assert describe_catalog(cluster) == json.loads((tmp_path / "catalog.json").read_text())
+    expected_catalog = json.loads((tmp_path / "catalog.json").read_text())
+    for snapshot in expected_catalog["snapshots"]:
+        snapshot.setdefault("is_shared", False)  # Releases before 0.3.0 share no snapshot.
+    assert describe_catalog(cluster) == expected_catalog
     cluster.run_command("volume", "attach", "clone", "--gateway", "gateway-0")
     verify_copies(cluster, images)
     assert cluster.get_status()["upgrade"]["cluster_version"] == 2
