@@ -398,6 +398,84 @@ Neither reports lost or wrong data, but a seed ends at its first violation.
 The records do not check P4 or P5, Vault, S3, QEMU, a reload through systemd, or standby volumes. After a reload the
 checker has the gateway's old process ID, which weakens its bound on unanswered writes.
 
+## The frozen release 0.3.0
+
+Each run used a release build and ran once, on one 32-core machine at load averages of 30 to 250. None failed.
+`faults.continuous` had `--duration 1 --vhost-user --encrypt --tls --device-profile nvme --power-losses 50`, which is one
+round of 93 faults and operations. 8f52d6f5 is the frozen product; 4231c6a8 lacks only its last changes of the dispatcher.
+
+| Commit | Run | Minutes | Acknowledged writes | Reads | Snapshot reads | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7f924e88 | `faults.continuous --seed 5101` | 14 | 407,172 | 379,954 | 154 | 0 |
+| 4231c6a8 | `faults.continuous --seed 5201` | 21 | 345,662 | 320,768 | 152 | 0 |
+| 4231c6a8 | `faults.power_losses --count 25 --seed 5202 --workload lone --garble` | | 6,406 | 5,923 | 34 | 0 |
+| **8f52d6f5** | `faults.continuous --seed 5203` | 16 | 405,907 | 376,861 | 154 | 0 |
+
+The last record has 397,057 replies over vhost-user, and the rest over NBD. It has 50 power losses of the whole site: one
+host returned late in 17, and with an empty disk in 16. They dropped or tore 23,150 unflushed blocks, together with seven
+further power losses during operations.
+
+### Each promise against that record
+
+| Promise of the brief or the manual | What the record has | Not checked by it |
+| --- | --- | --- |
+| P1: an acknowledged write survives one host's failure, and a power loss of all | Kills, pauses and the power losses; an emptied, a rolled-back and a hung disk. No write was lost. | Partitions, racks, physical drives |
+| A write of up to 64 KiB is atomic | Every snapshot, and each unanswered write that was later read. The largest write had 32 KiB. | Trims, partial blocks |
+| P2: a read returns the latest write | Every block is linearizable. | Two reads of zeros against each other; NBD over TCP |
+| P3: snapshot bounds and durability | 154 whole reads of a consistency group's snapshots, when new and before their deletion | `--all`, schedules |
+| P4: no write is acknowledged with one copy | One pause of all nodes but a primary, for 2 s. Nothing was acknowledged, and writes resumed. | One sample only; a full cluster |
+| P5: p99 under three times idle | Nothing. The recorder accepts any stall under 180 s. | See the [benchmarks](../docs/reference/performance.md). |
+| P6: snapshots are crash-consistent and never change | The same reads, across both volumes | |
+| P7: one writer, also in a migration | 10 reattachments; finished, aborted and raced migrations. All 52 `EIO` replies went to a replaced attachment. | QEMU; `--abort --force` |
+| P8: corrupt data is never returned | 100 corrupted blocks on one node | A block without an intact copy; the scrub's interval |
+| I/O needs no manager or etcd | A node's restart without either, twice | |
+| A catalog restore or a failover loses no data | Two rollbacks of etcd, and two rounds of manager failovers | An etcd of three members |
+| A clone, import, restore or promoted standby equals its snapshot | 18 whole copies, with two prunes and one promotion; `backup verify` passes. | S3; failback |
+| A reload fails no request | 176 reloads during other operations, and four interrupted ones | systemd; the length of its pause |
+| Stores and backups have no plaintext, and a rotation loses no key | A search of every store and pack; rotations during six operations | Vault |
+
+The record does not use tenants, CSI, an upgrade or a volume limit.
+
+### Reproductions of the bugs of 0.2.1
+
+On 8f52d6f5, the 13 scripts for lost data and wrong answers are right three times in a row, and so are their 11 controls.
+The 17 for redundancy, formatting and the runbook are right once, and so are their 14 controls. The five replication cases
+pass three times on 4231c6a8, whose replication code is the same.
+
+Six reproductions had to be adapted. Each copy fails on 10ab197. The originals of the first five cannot be set up or checked
+any longer, and the sixth passes without reaching its bug.
+
+| Bug | Adaptation |
+| --- | --- |
+| An old QEMU writes after a container's restart | The final read uses the name with a token. QEMU keeps the plain name. |
+| A watch omits a deletion | The relay recognizes the watch of all keys. |
+| A deposed primary acknowledges a snapshot | The request may be refused, and is then repeated at the new primary. |
+| A rack's return causes `ENOSPC` | `rack_timeout` is 3 s. It waits for 75% usage instead of a complete rebuild, and does not require the returned nodes to be empty. |
+| The runbook's query misses an incident | It takes the query from the runbook. |
+| An `attachment_id` repeats | The call has the current revision, so that only the id can refuse it. |
+
+### Directed checks of the last changes
+
+Each change was read, and then run against a model during faults, on the commit that brought it. These scripts are not in
+the repository. None found a loss or a wrong byte.
+
+| Change | Trial | Found |
+| --- | --- | --- |
+| Skipping of holes | 2,657 zeroings of up to 4 GiB between overlapping writes, with clones, migrations, reloads and node failures | By reading: its query delayed a reload. Fixed before it was merged. |
+| CSI controller | Six orchestrators with abandoned calls, about 2,900 migrations in the first run, kills of the daemons, one and two controllers | Two controllers gave final errors for a clone that was created. Fixed. By reading: ids repeated, and a delayed migration outlived its unpublication. |
+| CSI node | fio at depth 64 on the kernel's device, with a new pattern in each round, through 15 faults | By reading: a fenced device was published, unflushed pages were dropped, and a read-only request or a failed read led to `mkfs`. Fixed. |
+| API for orchestrators | About 60 calls with foreign names, empty names and stale revisions | A refusal named another tenant's clone. Fixed. After `snapshot unshare`, repeating a successful clone is denied. |
+| Deferred requests at a node | 24 volumes at depth 250 with overlapping writes, through 26 faults | Nothing. Nodes of 0.2.1 were only read. |
+| Reused connections of a worker | 38 backups and restores through 15 kills | Nothing |
+| A commit stream that changes its connection | Writes of 1 MiB through 11 faults | Nothing, but the trial did not show that a stream moved. |
+
+The gateway's reply thread and clock cache, the standbys' last fixes and the naming of duplicates were only read. One race
+is untested: `CreateSnapshot` names its volume, so a deletion and a creation within that call can leave a snapshot on the
+successor.
+
+The changes of existing tests in this period are as strict as before. With the checker's finer sampling, a seeded early
+deletion of replaced copies fails 43 of 60 seeds.
+
 ## Details in release 0.3.0
 
 The manual has a summary of these.
