@@ -65,8 +65,11 @@ def test_timed_out_write_never_replaces_a_later_one(cluster: Cluster, tmp_path: 
                 pause_stack.callback(cluster.signal_process, name, signal.SIGCONT)
             guest.run_command("! dd if=/old of=/dev/nbd1 bs=64k conv=fsync")
             assert "Connection timed out" in guest.run_command("dmesg | grep nbd1")
-            guest.run_command("dd if=/new of=/dev/nbd2 bs=64k conv=fsync & writer_pid=$!")
-        guest.run_command("wait $writer_pid")
+            # One line, because BusyBox's shell can exit if a job ends while it reads a command.
+            guest.console.sendall(b"dd if=/new of=/dev/nbd2 bs=64k conv=fsync &"
+                                  b" echo writer-has-started; wait $!; echo exit_code=$?\n")
+            guest.read_console_until("writer-has-started")
+        assert guest.read_console_until(r"exit_code=(\d+)\n")[1] == "0"
     cluster.assert_contents("db", b"n" * MIB)
 
 
