@@ -29,4 +29,4 @@ also passes without this fix.
 ## Cost
 
 The snapshot of 12,000 volumes takes 80 s instead of 10 s under load, and the volumes' instants are spread
-over that time. [performance.md](../docs/reference/performance.md#fleet) has the figures.
+over that time. [earlier-figures.md](earlier-figures.md#fleet) has the figures.

@@ -3,7 +3,7 @@
 The goals were 4 GiB of memory per TiB with a week of nightly snapshots, a restart within 30 s, and a
 p99 within 1.25× of a small store's during checkpoints and a snapshot deletion. The first version had
 16 bytes for each newest version, a B-tree for the retained ones, and a restart that extrapolated to
-100 s. [performance.md](../docs/reference/performance.md#large-stores) has the current figures.
+100 s. [earlier-figures.md](earlier-figures.md#large-stores) has the figures.
 
 All runs below are `steadydisk_store_benchmark metadata`, on a shared VM whose other cores were
 compiling. A cache miss cost several hundred nanoseconds there. Single runs, so only large
