@@ -17,5 +17,6 @@ Nine of the next 26,000, from 42000000, failed at cb180deb. Again none lost data
 | 42005801, 42007330 | Status | As 41021875: the leader changed twice within the detection of a blocked port. | The known issue. Trusting the observers' first reports would close it, but would give false verdicts whenever a partition heals together with a leader change. |
 | 42006810, 42009837, 42017275 | Space | With three nodes, a hung device's copies cannot be replaced, and its 256 KiB of metadata filled within 7 to 25 s of continuous administration. | The known issue of `UnreplacedHungDeviceTest`. |
 
-Of the first 11,000 seeds from 43000000, at 464b285e, only 43009208 failed. With the data ports of two of three nodes blocked and the third down, `status` was
+Of the first 13,000 seeds from 43000000, at 464b285e, three failed. 43011781 resembles 41021875. In 43012632, one of six nodes filled its metadata within a second of its
+device's hang, which was not traced. In 43009208, with the data ports of two of three nodes blocked and the third down, `status` was
 `unavailable`, but counted no group as having one copy. The cause was not traced.
