@@ -57,9 +57,12 @@ get_job_count() {
 }
 
 # build_targets PRESET [TARGET...]: without a target, builds the preset's default targets.
+# Concurrent builds of one preset wait for each other.
 build_targets() {
   local preset=$1
   shift
-  cmake --preset "$preset" --log-level=WARNING >/dev/null
-  cmake --build --preset "$preset" --parallel "$(get_job_count)" ${1:+--target "$@"}
+  mkdir -p build
+  flock "build/$preset.lock" cmake --preset "$preset" --log-level=WARNING >/dev/null
+  flock "build/$preset.lock" \
+    cmake --build --preset "$preset" --parallel "$(get_job_count)" ${1:+--target "$@"}
 }
