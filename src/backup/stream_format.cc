@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/checksum.h"
+#include "base/wrapped_key_limit.h"
 #include "volume/volume.h"
 
 namespace steadydisk::backup {
@@ -62,8 +63,8 @@ void advance_position(StreamPosition& position, const FrameHeader& header) {
   }
 }
 
-bool is_valid_name(const std::string& name) {
-  return !name.empty() && name.size() <= kMaxNameSize &&
+bool is_valid_name(const std::string& name, size_t max_bytes = kMaxNameSize) {
+  return !name.empty() && name.size() <= max_bytes &&
          std::ranges::all_of(name, absl::ascii_isgraph);
 }
 
@@ -72,7 +73,7 @@ bool is_valid_header(const StreamHeader& header) {
          header.layout.is_valid() && is_valid_name(header.volume) &&
          is_valid_name(header.snapshot) && is_valid_name(header.identity) &&
          header.created_unix_seconds <= kMaxUnixSeconds &&
-         (header.layout.is_encrypted() ? is_valid_name(header.wrapped_key)
+         (header.layout.is_encrypted() ? is_valid_name(header.wrapped_key, kMaxWrappedKeyBytes)
                                        : header.wrapped_key.empty()) &&
          (header.cut_identity.empty() || is_valid_name(header.cut_identity)) &&
          (header.is_full()

@@ -42,6 +42,15 @@ TEST(StreamFormatTest, RoundTrip) {
   EXPECT_EQ(summary.end.zero_bytes, (1 << 20) - 4096);
 }
 
+TEST(StreamFormatTest, HeaderHoldsAKeyThatAnRsaKeyHasWrapped) {
+  StreamHeader header = kHeader;
+  header.layout.key_check_value = 1;
+  header.wrapped_key = "vault:v1:" + std::string(684, 'A');
+  EXPECT_EQ(get_failure(encode_stream({}, header)), "");
+  header.wrapped_key.assign(4097, 'A');
+  EXPECT_THAT(get_failure(encode_stream({}, header)), HasSubstr("not a valid header"));
+}
+
 TEST(StreamFormatTest, HeaderWithoutATimeHasVersion1) {
   constexpr size_t kVersionOffset = 8;
   const StreamHeader header{1 << 20, "disk", "monday", "id1"};

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include "base/wrapped_key_limit.h"
 #include "repository/format/envelope.h"
 #include "volume/block_device.h"
 
@@ -10,7 +11,6 @@ namespace steadydisk::repository {
 namespace {
 
 constexpr size_t kMaxNameBytes = 255;
-constexpr size_t kMaxKeyBytes = 4096;
 constexpr uint64_t kMaxSnapshotBytes = uint64_t{1} << 56;  // No sum of offsets can overflow.
 constexpr uint64_t kMaxUnixSeconds = 253'402'300'799;      // The end of the year 9999.
 
@@ -65,7 +65,8 @@ Result<> validate_header(const BackupHeader& header) {
   const std::string& wrapped_key = snapshot.wrapped_key;
   check_field(
       "wrapped_key.size", wrapped_key.size(),
-      wrapped_key.size() <= kMaxKeyBytes && wrapped_key.empty() != snapshot.layout.is_encrypted() &&
+      wrapped_key.size() <= kMaxWrappedKeyBytes &&
+          wrapped_key.empty() != snapshot.layout.is_encrypted() &&
           std::ranges::all_of(wrapped_key, [](char byte) { return byte > ' ' && byte <= '~'; }));
   check_field("group_commit_id", header.group_commit_id,
               header.group_commit_id.empty() || is_valid_identifier(header.group_commit_id));
