@@ -98,6 +98,19 @@ TEST_F(CatalogTest, StandbyTakesOverOnlyWhenTheLeaderStopsRenewing) {
   EXPECT_TRUE(wait_until_elected(second, 3s));
 }
 
+TEST_F(CatalogTest, HistoryOfLargeRecordsIsBoundedInBytes) {
+  constexpr size_t kRecordBytes = 512 << 10;
+  Candidate leader(world_, etcd_, "a", "a");
+  ASSERT_TRUE(wait_until_elected(leader));
+  proto::VolumeRecord record = make_volume(1);
+  record.set_name(std::string(kRecordBytes, 'v'));
+  for (int count = 0; count < 300; ++count) {
+    leader.writer->put_record(record);
+    ASSERT_TRUE(world_.run_until([&] { return leader.writer->get_backlog() == 0; }));
+  }
+  EXPECT_LE((etcd_.get_revision() - etcd_.get_compacted_revision()) * kRecordBytes, 130 << 20);
+}
+
 TEST_F(CatalogTest, SilenceIsWithdrawnWhenTheLeaderCommitsAgain) {
   Candidate first(world_, etcd_, "a", "a");
   ASSERT_TRUE(wait_until_elected(first));

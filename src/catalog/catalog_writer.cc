@@ -12,6 +12,7 @@ constexpr Duration kRetryDelay = 50ms;
 // etcd keeps the history of the last one or two intervals, each at most this long and this large.
 constexpr Duration kCompactionInterval = 60s;
 constexpr size_t kChangesPerCompaction = 100'000;
+constexpr size_t kBytesPerCompaction = 64 << 20;
 // The other half is headroom for the changes of one reservation.
 constexpr size_t kFullTransactionBytes = KeyValueStore::kMaxTransactionBytes / 2;
 
@@ -148,11 +149,14 @@ void CatalogWriter::finish_transaction(KeyValueStore::Revision revision) {
   leadership_.revision = revision;
   std::vector<Callback<>> callbacks = std::move(transactions_.front().callbacks);
   uncompacted_change_count_ += transactions_.front().changes.size();
+  uncompacted_bytes_ += transactions_.front().size_bytes;
   transactions_.pop_front();
   start_timers();
   if (loop_.get_time() - compaction_time_ >= kCompactionInterval ||
-      uncompacted_change_count_ >= kChangesPerCompaction) {
+      uncompacted_change_count_ >= kChangesPerCompaction ||
+      uncompacted_bytes_ >= kBytesPerCompaction) {
     uncompacted_change_count_ = 0;
+    uncompacted_bytes_ = 0;
     compaction_time_ = loop_.get_time();
     store_.compact_history(std::exchange(compaction_revision_, revision));
   }

@@ -101,6 +101,7 @@ class CatalogWriter {
   std::deque<Transaction> transactions_;  // The first holds what precedes start_committing().
   size_t reserved_change_count_ = 0;
   size_t uncompacted_change_count_ = 0;
+  size_t uncompacted_bytes_ = 0;
   Instant send_time_;  // Of the first transaction.
   Instant compaction_time_;
   KeyValueStore::Revision compaction_revision_ = 0;
