@@ -1,10 +1,14 @@
 #include "control/export_marks.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <map>
+#include <optional>
 #include <set>
+#include <string_view>
 #include <utility>
 
 #include "base/export_name.h"
@@ -25,10 +29,6 @@ bool erase_marks(proto::ExportMarks& marks,
   const int previous_count = list.size();
   list.erase(std::remove_if(list.begin(), list.end(), is_selected), list.end());
   return list.size() != previous_count;
-}
-
-bool is_name_confirmed(const proto::ExportMarks& marks, const std::string& name) {
-  return std::ranges::count(marks.confirmed_names(), name) > 0;
 }
 
 // Zero, which is no export's token, once the mark has been compacted.
@@ -52,6 +52,66 @@ void erase_name(proto::ExportMark& mark, uint32_t name_hash) {
   }
 }
 
+bool is_snapshot_mark(const proto::ExportMark& mark) {
+  return std::ranges::count(mark.name_hashes(), hash_export_name(mark.volume_name())) == 0;
+}
+
+// Returns those of `exports` whose plain name is allowed, in one pass over `marks`.
+std::vector<const NamedExport*> list_allowed_exports(const proto::ExportMarks& marks,
+                                                     std::span<const NamedExport> exports) {
+  // Into `exports`, by volume name and by each hash that stands for the export.
+  absl::flat_hash_map<std::string, absl::flat_hash_map<uint32_t, std::vector<size_t>>> indexes;
+  for (size_t index = 0; index < exports.size(); ++index) {
+    const ExportName name = split_export_name(exports[index].name);
+    auto& by_hash = indexes[name.volume];
+    by_hash[hash_export_name(exports[index].name)].push_back(index);
+    if (name.snapshot) {
+      by_hash[hash_snapshot_wildcard(name.volume)].push_back(index);
+    }
+  }
+  // Empty for an export without a mark. Only an allowed export gets a mark with its own token.
+  std::vector<std::optional<bool>> are_tokens_equal(exports.size());
+  for (const proto::ExportMark& mark : marks.marks()) {
+    const auto volume = indexes.find(mark.volume_name());
+    for (int position = 0; volume != indexes.end() && position < mark.name_hashes_size();
+         ++position) {
+      const auto named = volume->second.find(mark.name_hashes(position));
+      if (named == volume->second.end()) {
+        continue;
+      }
+      for (const size_t index : named->second) {
+        are_tokens_equal[index] = are_tokens_equal[index].value_or(true) &&
+                                  get_token(mark, position) == exports[index].token;
+      }
+    }
+  }
+  const absl::flat_hash_set<std::string_view> confirmed_names(marks.confirmed_names().begin(),
+                                                              marks.confirmed_names().end());
+  std::vector<const NamedExport*> allowed;
+  for (size_t index = 0; index < exports.size(); ++index) {
+    const std::string& name = exports[index].name;
+    if (are_tokens_equal[index].value_or(
+            !marks.is_incomplete() || confirmed_names.contains(name) ||
+            confirmed_names.contains(split_export_name(name).volume))) {
+      allowed.push_back(&exports[index]);
+    }
+  }
+  return allowed;
+}
+
+// `exports` belong to one volume, and are not empty. Returns the size of the mark.
+size_t append_mark(proto::ExportMarks& marks, std::span<const NamedExport* const> exports) {
+  marks.set_sequence(marks.sequence() + 1);
+  proto::ExportMark& mark = *marks.add_marks();
+  mark.set_id(marks.sequence());
+  mark.set_volume_name(split_export_name(exports.front()->name).volume);
+  for (const NamedExport* target : exports) {
+    mark.add_name_hashes(hash_export_name(target->name));
+    mark.add_tokens(target->token);
+  }
+  return mark.ByteSizeLong();
+}
+
 }  // namespace
 
 std::vector<NamedExport> list_assigned_exports(uint64_t cluster_id,
@@ -71,61 +131,37 @@ std::vector<NamedExport> list_assigned_exports(uint64_t cluster_id,
 }
 
 bool is_plain_name_allowed(const proto::ExportMarks& marks, const NamedExport& target) {
-  const auto [volume_name, snapshot_name] = split_export_name(target.name);
-  const uint32_t name_hash = hash_export_name(target.name);
-  const uint32_t wildcard_hash = snapshot_name ? hash_snapshot_wildcard(volume_name) : name_hash;
-  bool was_allowed = false;  // Only such an export gets a mark.
-  for (const proto::ExportMark& mark : marks.marks()) {
-    if (mark.volume_name() != volume_name) {
-      continue;
-    }
-    for (int index = 0; index < mark.name_hashes_size(); ++index) {
-      if (mark.name_hashes(index) == name_hash || mark.name_hashes(index) == wildcard_hash) {
-        if (get_token(mark, index) != target.token) {
-          return false;
-        }
-        was_allowed = true;
-      }
-    }
-  }
-  return was_allowed || !marks.is_incomplete() || is_name_confirmed(marks, volume_name) ||
-         is_name_confirmed(marks, target.name);
+  return !list_allowed_exports(marks, {&target, 1}).empty();
 }
 
 bool add_export_mark(proto::ExportMarks& marks, std::span<const NamedExport> exports) {
-  proto::ExportMark mark;
-  for (const NamedExport& target : exports) {
-    if (is_plain_name_allowed(marks, target)) {
-      mark.add_name_hashes(hash_export_name(target.name));
-      mark.add_tokens(target.token);
-    }
+  const std::vector<const NamedExport*> allowed = list_allowed_exports(marks, exports);
+  if (!allowed.empty()) {
+    append_mark(marks, allowed);
   }
-  if (mark.tokens().empty()) {
-    return false;
+  return !allowed.empty();
+}
+
+void add_separate_export_marks(proto::ExportMarks& marks, std::span<const NamedExport> exports) {
+  for (const NamedExport* target : list_allowed_exports(marks, exports)) {
+    append_mark(marks, {&target, 1});
   }
-  marks.set_sequence(marks.sequence() + 1);
-  mark.set_id(marks.sequence());
-  mark.set_volume_name(split_export_name(exports.front().name).volume);
-  *marks.add_marks() = std::move(mark);
-  return true;
 }
 
 void mark_all_names(proto::ExportMarks& marks, std::span<const NamedExport> kept_exports) {
   // One mark for each volume, and then one for each volume's snapshots.
-  std::map<std::pair<bool, std::string>, std::vector<NamedExport>> batches;
-  for (const NamedExport& target : kept_exports) {
-    if (is_plain_name_allowed(marks, target)) {
-      const ExportName name = split_export_name(target.name);
-      batches[{name.snapshot.has_value(), name.volume}].push_back(target);
-    }
+  std::map<std::pair<bool, std::string>, std::vector<const NamedExport*>> batches;
+  for (const NamedExport* target : list_allowed_exports(marks, kept_exports)) {
+    const ExportName name = split_export_name(target->name);
+    batches[{name.snapshot.has_value(), name.volume}].push_back(target);
   }
   proto::ExportMarks kept;
   kept.set_sequence(marks.sequence() + 1);
   kept.set_published_sequence(marks.published_sequence());
   size_t size_bytes = 0;
   for (const auto& [key, exports] : batches) {
-    if (size_bytes < kMaxMarkBytes / 2 && add_export_mark(kept, exports)) {
-      size_bytes += kept.marks().rbegin()->ByteSizeLong();
+    if (size_bytes < kMaxMarkBytes / 2) {
+      size_bytes += append_mark(kept, exports);
     }
   }
   kept.set_is_incomplete(true);
@@ -136,9 +172,6 @@ bool compact_export_marks(proto::ExportMarks& marks) {
   if (marks.marks_size() < 2 * kUncompactedMarkCount) {
     return false;
   }
-  const auto is_snapshot_mark = [](const proto::ExportMark& mark) {
-    return std::ranges::count(mark.name_hashes(), hash_export_name(mark.volume_name())) == 0;
-  };
   auto excess_count =
       std::ranges::count_if(marks.marks(),
                             [&](const proto::ExportMark& mark) {
@@ -172,6 +205,35 @@ bool exceeds_mark_limit(const proto::ExportMarks& marks) {
   return marks.ByteSizeLong() > kMaxMarkBytes;
 }
 
+void reduce_export_marks(proto::ExportMarks& marks) {
+  std::map<std::string, size_t> sizes_bytes;  // Of each volume's snapshot marks.
+  for (const proto::ExportMark& mark : marks.marks()) {
+    if (is_snapshot_mark(mark)) {
+      sizes_bytes[mark.volume_name()] += mark.ByteSizeLong();
+    }
+  }
+  std::vector<std::pair<std::string, size_t>> volumes(sizes_bytes.begin(), sizes_bytes.end());
+  std::ranges::stable_sort(volumes, std::greater(), &std::pair<std::string, size_t>::second);
+  std::map<std::string, proto::ExportMark> wildcards;
+  size_t total_bytes = marks.ByteSizeLong();
+  for (const auto& [volume_name, size_bytes] : volumes) {
+    if (total_bytes <= kMaxMarkBytes / 2) {
+      break;
+    }
+    // It has no id, because a gateway would report a mark without tokens as clean.
+    proto::ExportMark& wildcard = wildcards[volume_name];
+    wildcard.set_volume_name(volume_name);
+    wildcard.add_name_hashes(hash_snapshot_wildcard(volume_name));
+    total_bytes = total_bytes + wildcard.ByteSizeLong() - size_bytes;
+  }
+  erase_marks(marks, [&](const proto::ExportMark& mark) {
+    return wildcards.contains(mark.volume_name()) && is_snapshot_mark(mark);
+  });
+  for (auto& [volume_name, wildcard] : wildcards) {
+    *marks.add_marks() = std::move(wildcard);
+  }
+}
+
 void clear_export_marks(proto::ExportMarks& marks, const std::string& name) {
   const std::string volume_name = split_export_name(name).volume;
   for (proto::ExportMark& mark : *marks.mutable_marks()) {
@@ -182,7 +244,7 @@ void clear_export_marks(proto::ExportMarks& marks, const std::string& name) {
   erase_marks(marks, [&](const proto::ExportMark& mark) {
     return mark.volume_name() == name || mark.name_hashes().empty();
   });
-  if (marks.is_incomplete() && !is_name_confirmed(marks, name)) {
+  if (marks.is_incomplete() && std::ranges::count(marks.confirmed_names(), name) == 0) {
     marks.add_confirmed_names(name);
   }
 }

@@ -40,6 +40,29 @@ TEST(ExportMarksTest, SnapshotMarksOverflowOnlyIntoTheirVolumesSnapshots) {
   EXPECT_EQ(marks.marks_size(), 0);
 }
 
+TEST(ExportMarksTest, ReductionKeepsEveryMarkedNameRefused) {
+  proto::ExportMarks marks;
+  mark_export(marks, {"large", 1});
+  mark_export(marks, {"small@1", 1});
+  std::vector<NamedExport> exports;
+  for (uint64_t index = 1; index <= 20'000; ++index) {
+    exports.push_back({fmt::format("large@{}", index), index});
+  }
+  add_export_mark(marks, exports);
+  ASSERT_TRUE(exceeds_mark_limit(marks));
+  reduce_export_marks(marks);
+  EXPECT_FALSE(exceeds_mark_limit(marks));
+  for (const char* name : {"large", "large@1", "large@20000", "small@1"}) {
+    EXPECT_FALSE(is_plain_name_allowed(marks, {name, 99'999})) << name;
+  }
+  EXPECT_TRUE(is_plain_name_allowed(marks, {"small@2", 99'999}));
+  EXPECT_TRUE(is_plain_name_allowed(marks, {"other", 99'999}));
+  // A gateway reports a mark with an id and without tokens as clean.
+  for (const proto::ExportMark& mark : marks.marks()) {
+    EXPECT_EQ(mark.id() == 0, mark.tokens().empty());
+  }
+}
+
 TEST(ExportMarksTest, FallbackKeepsOnlyAllowedAndConfirmedNames) {
   proto::ExportMarks marks;
   mark_export(marks, {"refused", 1});

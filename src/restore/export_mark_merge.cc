@@ -21,9 +21,7 @@ proto::ExportMarks adopt_marks(uint64_t cluster_id, const proto::GatewayInventor
     std::ranges::move(list_assigned_exports(cluster_id, assignment), std::back_inserter(exports));
   }
   if (inventory.is_from_manager()) {
-    for (const NamedExport& target : exports) {
-      add_export_mark(marks, {&target, 1});
-    }
+    add_separate_export_marks(marks, exports);
   }
   if (!inventory.is_from_manager() || exceeds_mark_limit(marks)) {
     mark_all_names(marks, exports);

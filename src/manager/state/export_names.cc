@@ -235,7 +235,10 @@ void inherit_export_marks(ClusterState& state, GatewayState& gateway,
 void commit_export_marks(ClusterState& state, GatewayState& gateway) {
   proto::ExportMarks& marks = gateway.export_marks;
   if (exceeds_mark_limit(marks)) {
-    mark_all_new_names(state, gateway);
+    reduce_export_marks(marks);
+    if (exceeds_mark_limit(marks)) {
+      mark_all_new_names(state, gateway);
+    }
   }
   marks.set_sequence(marks.sequence() + 1);
   if (gateway.presence.connection_id != 0) {

@@ -1,6 +1,9 @@
 #include "manager/tasks/gateway_fence_task.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "manager/state/attachment_state.h"
@@ -11,6 +14,8 @@ namespace {
 
 // How long a forced fence of a gateway waits without progress for volumes that it may not hold.
 constexpr Duration kPrecautionTimeout = 3s;
+// The end of each export rewrites the gateway's record, which can take a millisecond.
+constexpr int kMaxDetachesPerStep = 32;
 
 tl::unexpected<Error> refuse_removal(const std::string& gateway_name) {
   return make_error(ErrorCode::kFailedPrecondition,
@@ -37,19 +42,17 @@ class FenceGatewayTask final : public AdminTask {
 
   Outcome advance_task(bool is_expired) override {
     if (!std::exchange(is_started_, true)) {
-      volume_ids_.assign(gateway_.volume_ids.begin(), gateway_.volume_ids.end());
-      for (const VolumeId id : volume_ids_) {
-        detach_from_gateway(*state_.find_volume(id));
+      select_volumes();
+    }
+    if (!detach_end_time_) {
+      if (!detach_next_exports()) {
+        return std::nullopt;
       }
+      detach_end_time_ = context_.get_time();
       // An earlier request has taken these from the gateway, which may still be writing to them.
+      const absl::flat_hash_set<VolumeId> selected_ids(volume_ids_.begin(), volume_ids_.end());
       for (const auto& [name, volume] : state_.get_volumes()) {
-        volume->pending_changes.cancel_grants(gateway_.name);
-        if (has_migration_outcome(volume->record, proto::MigrationRecord::PENDING) &&
-            volume->record.migration().destination() == gateway_.name) {
-          change_migration(state_, *volume, attachment_event::CancelMigration{});
-        }
-        if (is_former_gateway(*volume) &&
-            std::ranges::count(volume_ids_, volume->record.id()) == 0) {
+        if (is_former_gateway(*volume) && !selected_ids.contains(volume->record.id())) {
           volume_ids_.push_back(volume->record.id());
         }
       }
@@ -62,6 +65,8 @@ class FenceGatewayTask final : public AdminTask {
       }
       precaution_deadline_ = context_.get_time() + kPrecautionTimeout;
     }
+    is_expired =
+        is_expired && context_.get_time() - *detach_end_time_ >= context_.options.request_timeout;
     const bool are_lost_grants_excluded = has_registered() || poll_lost_grants();
     // A repetition of the command needs the record.
     if ((are_lost_grants_excluded || is_forced_) && std::exchange(is_removal_, false)) {
@@ -195,6 +200,45 @@ class FenceGatewayTask final : public AdminTask {
     return true;
   }
 
+  // Afterwards only a later request can give the gateway a volume.
+  void select_volumes() {
+    for (const auto& [name, volume] : state_.get_volumes()) {
+      volume->pending_changes.cancel_grants(gateway_.name);
+      if (has_migration_outcome(volume->record, proto::MigrationRecord::PENDING) &&
+          volume->record.migration().destination() == gateway_.name) {
+        change_migration(state_, *volume, attachment_event::CancelMigration{});
+      }
+    }
+    volume_ids_.assign(gateway_.volume_ids.begin(), gateway_.volume_ids.end());
+    std::ranges::stable_sort(volume_ids_, {}, [&](VolumeId id) {
+      return state_.get_volume(id).record.consistency_group_id();
+    });
+  }
+
+  // Returns true once all have ended. A consistency group's attachments end in one step.
+  bool detach_next_exports() {
+    int detach_count = 0;
+    uint64_t previous_group_id = 0;
+    for (; attachment_index_ < volume_ids_.size(); ++attachment_index_) {
+      if (VolumeState* volume = state_.find_volume(volume_ids_[attachment_index_])) {
+        const uint64_t group_id = volume->record.consistency_group_id();
+        if (std::exchange(previous_group_id, group_id) != group_id &&
+            detach_count >= kMaxDetachesPerStep) {
+          return false;
+        }
+        detach_from_gateway(*volume);
+        ++detach_count;
+      }
+    }
+    for (; snapshot_volume_index_ < volume_ids_.size(); ++snapshot_volume_index_) {
+      if (VolumeState* volume = state_.find_volume(volume_ids_[snapshot_volume_index_]);
+          volume != nullptr && !detach_snapshots(*volume, detach_count)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   void detach_from_gateway(VolumeState& volume) {
     if (volume.record.standby_gateway() == gateway_.name) {
       change_migration(state_, volume, attachment_event::AbortMigration{});
@@ -205,15 +249,23 @@ class FenceGatewayTask final : public AdminTask {
         revoke_attachment(state_, volume);
       }
     }
+  }
+
+  // Returns false if `detach_count` has reached the step's limit first.
+  bool detach_snapshots(VolumeState& volume, int& detach_count) {
     for (const auto& [name, stored] : volume.snapshots) {
       if (const auto entry = std::ranges::find(stored.gateways(), gateway_.name);
           entry != stored.gateways().end()) {
+        if (++detach_count > kMaxDetachesPerStep) {
+          return false;
+        }
         proto::SnapshotRecord snapshot = stored;
         snapshot.mutable_gateways()->DeleteSubrange(
             static_cast<int>(entry - stored.gateways().begin()), 1);
         state_.put_snapshot(volume, snapshot);
       }
     }
+    return true;
   }
 
   GatewayState removed_gateway_;
@@ -222,7 +274,10 @@ class FenceGatewayTask final : public AdminTask {
   bool is_forced_;
   bool may_hold_any_grant_ = false;  // Before its removal.
   bool is_started_ = false;
-  std::vector<VolumeId> volume_ids_;          // That the gateway had.
+  std::vector<VolumeId> volume_ids_;  // That the gateway had.
+  size_t attachment_index_ = 0;       // The next of `volume_ids_` to detach.
+  size_t snapshot_volume_index_ = 0;  // Likewise, for its snapshots.
+  std::optional<Instant> detach_end_time_;
   std::vector<VolumeId> awaited_volume_ids_;  // Also those of which it may hold a lost grant.
   std::vector<VolumeId> unexamined_volume_ids_;
   std::vector<VolumeId> precaution_volume_ids_;
