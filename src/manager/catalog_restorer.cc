@@ -14,24 +14,8 @@ namespace {
 // The merge starts when no further process has answered for this long. One that answers later, and
 // is ahead of the result, starts another.
 constexpr Duration kQuietPeriod = 5s;
-
-template <typename Record>
-void write_changes(CatalogWriter& writer, const std::vector<Record>& old_records,
-                   const std::vector<Record>& new_records) {
-  std::map<std::string, const Record*> stale_records;
-  for (const Record& record : old_records) {
-    stale_records[make_key(record)] = &record;
-  }
-  for (const Record& record : new_records) {
-    const auto old = stale_records.extract(make_key(record));
-    if (!old || old.mapped()->SerializeAsString() != record.SerializeAsString()) {
-      writer.put_record(record);
-    }
-  }
-  for (const auto& [key, record] : stale_records) {
-    writer.erase_record(*record);
-  }
-}
+constexpr int kMaxChangesPerStep = 1000;
+constexpr Duration kStepInterval = 1us;
 
 }  // namespace
 
@@ -45,7 +29,7 @@ CatalogRestorer::CatalogRestorer(EventLoop& loop, ControlServer& server, Catalog
       timer_(loop) {
   // The cluster may never have had a node that could answer.
   if (catalog_.nodes.empty()) {
-    timer_.start(kQuietPeriod, [this] { write_catalog(); });
+    timer_.start(kQuietPeriod, [this] { start_merge(); });
   }
 }
 
@@ -55,7 +39,7 @@ void CatalogRestorer::handle_message(ConnectionId id, const proto::ToManager& me
   if (message.register_node().cluster_id() == cluster_id ||
       message.register_gateway().cluster_id() == cluster_id) {
     registrations_[id] = message;
-    if (message.has_register_node()) {
+    if (message.has_register_node() && !merge_task_) {
       inventory_.registrations[message.register_node().store_id()] = message.register_node();
     }
     partial_inventories_.erase(id);
@@ -69,7 +53,7 @@ void CatalogRestorer::handle_message(ConnectionId id, const proto::ToManager& me
     *reply.mutable_admin_reply()->mutable_failure() = make_failure(describe_progress());
     server_.send_message(id, reply);
   } else if (const auto registration = registrations_.find(id);
-             registration != registrations_.end()) {
+             registration != registrations_.end() && !merge_task_) {
     record_inventory(id, registration->second, message);
   }
 }
@@ -115,41 +99,83 @@ void CatalogRestorer::record_inventory(ConnectionId id, const proto::ToManager& 
             .insert_or_assign(registration.register_gateway().name(), message.gateway_inventory())
             .second;
   }
-  if (is_new && on_done_ && !inventory_.nodes.empty()) {
-    timer_.start(kQuietPeriod, [this] { write_catalog(); });
+  if (is_new && !inventory_.nodes.empty()) {
+    timer_.start(kQuietPeriod, [this] { start_merge(); });
   }
 }
 
-void CatalogRestorer::write_catalog() {
+void CatalogRestorer::start_merge() {
   count_rare_path<"manager.catalog_restored">();
-  const CatalogContents merged = merge_inventory(
-      catalog_, inventory_, std::chrono::system_clock::to_time_t(loop_.get_wall_time()),
-      writer_.get_session_id());
-  spdlog::warn(
-      "merged the catalog with the inventories of {} of {} nodes and {} of {} gateways "
-      "(volume_count={}, was {}; snapshot_count={}, was {})",
-      inventory_.nodes.size(), merged.nodes.size(), inventory_.gateways.size(),
-      merged.gateways.size(), merged.volumes.size(), catalog_.volumes.size(),
-      merged.snapshots.size(), catalog_.snapshots.size());
-  write_changes(writer_, catalog_.nodes, merged.nodes);
-  write_changes(writer_, catalog_.gateways, merged.gateways);
-  write_changes(writer_, catalog_.tenants, merged.tenants);
-  write_cleared_references(merged);
-  write_changes(writer_, catalog_.stripes, merged.stripes);
-  write_changes(writer_, catalog_.snapshots, merged.snapshots);
-  write_changes(writer_, catalog_.volumes, merged.volumes);
-  write_changes(writer_, catalog_.schedules, merged.schedules);
-  write_changes(writer_, catalog_.repositories, merged.repositories);
-  write_changes(writer_, catalog_.standbys, merged.standbys);
-  writer_.put_record(*merged.cluster);
+  merge_task_ = loop_.start_tasks(
+      1,
+      [this, unix_seconds = std::chrono::system_clock::to_time_t(loop_.get_wall_time()),
+       random_bits = writer_.get_session_id()](size_t) {
+        merged_ = merge_inventory(catalog_, inventory_, unix_seconds, random_bits);
+        list_changes();
+      },
+      [this] {
+        spdlog::warn(
+            "merged the catalog with the inventories of {} of {} nodes and {} of {} gateways "
+            "(volume_count={}, was {}; snapshot_count={}, was {})",
+            inventory_.nodes.size(), merged_.nodes.size(), inventory_.gateways.size(),
+            merged_.gateways.size(), merged_.volumes.size(), catalog_.volumes.size(),
+            merged_.snapshots.size(), catalog_.snapshots.size());
+        write_next_changes();
+      });
+}
+
+void CatalogRestorer::list_changes() {
+  list_record_changes(catalog_.nodes, merged_.nodes);
+  list_record_changes(catalog_.gateways, merged_.gateways);
+  list_record_changes(catalog_.tenants, merged_.tenants);
+  list_cleared_references();
+  list_record_changes(catalog_.stripes, merged_.stripes);
+  list_record_changes(catalog_.snapshots, merged_.snapshots);
+  list_record_changes(catalog_.volumes, merged_.volumes);
+  list_record_changes(catalog_.schedules, merged_.schedules);
+  list_record_changes(catalog_.repositories, merged_.repositories);
+  list_record_changes(catalog_.lineages, merged_.lineages);
+  list_record_changes(catalog_.jobs, merged_.jobs);
+  list_record_changes(catalog_.batches, merged_.batches);
+  list_record_changes(catalog_.standbys, merged_.standbys);
+}
+
+template <typename Record>
+void CatalogRestorer::list_record_changes(const std::vector<Record>& old_records,
+                                          const std::vector<Record>& new_records) {
+  std::map<std::string, const Record*> stale_records;
+  for (const Record& record : old_records) {
+    stale_records[make_key(record)] = &record;
+  }
+  for (const Record& record : new_records) {
+    const auto old = stale_records.extract(make_key(record));
+    if (!old || old.mapped()->SerializeAsString() != record.SerializeAsString()) {
+      changes_.emplace_back([this, &record] { writer_.put_record(record); });
+    }
+  }
+  for (const auto& entry : stale_records) {
+    changes_.emplace_back([this, record = entry.second] { writer_.erase_record(*record); });
+  }
+}
+
+void CatalogRestorer::write_next_changes() {
+  for (int count = 0; count < kMaxChangesPerStep && !changes_.empty(); ++count) {
+    changes_.front()();
+    changes_.pop_front();
+  }
+  if (!changes_.empty()) {
+    timer_.start(kStepInterval, [this] { write_next_changes(); });
+    return;
+  }
+  writer_.put_record(*merged_.cluster);
   writer_.run_when_durable(std::exchange(on_done_, nullptr));
 }
 
 // A reference has only a name, which the merge may give to a newer snapshot. If the merge were then
 // interrupted, its repetition would bind the reference to that one.
-void CatalogRestorer::write_cleared_references(const CatalogContents& merged) {
+void CatalogRestorer::list_cleared_references() {
   std::map<uint64_t, const proto::VolumeRecord*> merged_volumes;
-  for (const proto::VolumeRecord& volume : merged.volumes) {
+  for (const proto::VolumeRecord& volume : merged_.volumes) {
     merged_volumes[volume.id()] = &volume;
   }
   for (proto::VolumeRecord volume : catalog_.volumes) {
@@ -162,7 +188,7 @@ void CatalogRestorer::write_cleared_references(const CatalogContents& merged) {
       volume.clear_revert();
     }
     if (volume.ByteSizeLong() != size_bytes) {
-      writer_.put_record(volume);
+      changes_.emplace_back([this, volume] { writer_.put_record(volume); });
     }
   }
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <memory>
 
 #include "catalog/catalog_loader.h"
 #include "catalog/catalog_writer.h"
@@ -32,8 +34,14 @@ class CatalogRestorer final : public ControlServer::Observer {
   Error describe_progress() const;
   void record_inventory(ConnectionId id, const proto::ToManager& registration,
                         const proto::ToManager& message);
-  void write_catalog();
-  void write_cleared_references(const CatalogContents& merged);
+  void start_merge();
+  // These three run on another thread.
+  void list_changes();
+  template <typename Record>
+  void list_record_changes(const std::vector<Record>& old_records,
+                           const std::vector<Record>& new_records);
+  void list_cleared_references();
+  void write_next_changes();
 
   EventLoop& loop_;
   ControlServer& server_;
@@ -45,7 +53,12 @@ class CatalogRestorer final : public ControlServer::Observer {
   ClusterInventory inventory_;
   Instant start_time_ = loop_.get_time();
   uint64_t foreign_cluster_id_ = 0;  // Of a node that has tried to register.
+  CatalogContents merged_;
+  std::deque<Callback<>> changes_;  // Each writes a record of `catalog_` or `merged_`, in order.
   Timer timer_;
+  // While it is set, `catalog_` and `inventory_` are constant. A merge can outlast the leadership's
+  // timeout, so it runs off the event loop, and its result is written in steps.
+  std::shared_ptr<void> merge_task_;
 };
 
 }  // namespace steadydisk

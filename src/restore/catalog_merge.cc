@@ -12,6 +12,7 @@
 #include "group/layout.h"
 #include "restore/failure_marks.h"
 #include "restore/process_merge.h"
+#include "restore/unconfirmed_records.h"
 #include "restore/unique_name.h"
 #include "restore/volume_merge.h"
 
@@ -55,16 +56,7 @@ class CatalogMerge {
     pack_volumes();
     record_unknown_objects(catalog_, inventory_);
     adopt_reported_ids(catalog_, inventory_);
-    // The keep count may have been raised since, or a snapshot protected.
-    for (proto::Schedule& schedule : catalog_.schedules) {
-      schedule.set_is_retention_paused(true);
-    }
-    for (proto::Repository& repository : catalog_.repositories) {
-      repository.set_is_pruning_paused(true);
-    }
-    for (proto::Standby& standby : catalog_.standbys) {
-      standby.set_is_paused(true);
-    }
+    restrict_unconfirmed_records(catalog_);
     catalog_.cluster->set_next_id_after_merge(catalog_.cluster->next_id());
     catalog_.cluster->clear_is_from_backup();
     catalog_.cluster->clear_is_restoring();
@@ -161,6 +153,16 @@ class CatalogMerge {
     }
   }
 
+  // A leader since the last merge has placed such a volume's groups, for the first time or again,
+  // and may not have created their members yet. Their absence then shows no deletion.
+  bool is_being_created(const VolumeRecords& records) const {
+    const proto::ClusterRecord& cluster = *catalog_.cluster;
+    return !records.volume.is_ready() && !cluster.is_from_backup() &&
+           std::ranges::any_of(records.groups, [&](const proto::GroupRecord& group) {
+             return group.id() >= cluster.next_id_after_merge();
+           });
+  }
+
   // Only if no copy remains. Its groups may have moved to any silent node. A gateway that was down
   // may still list the volume, and so may one to which this catalog has assigned it again.
   bool was_deleted(const VolumeRecords& records, const VolumeEvidence& evidence) const {
@@ -169,6 +171,7 @@ class CatalogMerge {
              inventory_.nodes.contains(catalog_.nodes[voter.node_id() - 1].store_id());
     };
     return evidence.replicas.empty() && catalog_.cluster->silent_node_ids().empty() &&
+           !is_being_created(records) &&
            std::ranges::all_of(records.groups, [&](const proto::GroupRecord& group) {
              return std::ranges::all_of(group.voters(), has_answered);
            });

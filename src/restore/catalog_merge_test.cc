@@ -91,6 +91,63 @@ TEST_F(CatalogMergeTest, VolumeCountsAsDeletedOnlyOnceEveryNodeHasAnswered) {
   EXPECT_EQ(merge_volumes().size(), 0);
 }
 
+TEST_F(CatalogMergeTest, UnfinishedVolumeThatWasPlacedSinceTheLastMergeIsKept) {
+  for (uint32_t node_id = 1; node_id <= 6; ++node_id) {
+    add_answer(node_id);
+  }
+  get_catalog().volumes[0].clear_is_ready();
+  proto::ClusterRecord& cluster = *get_catalog().cluster;
+  cluster.set_next_id_after_merge(20);
+  EXPECT_EQ(merge_volumes().size(), 1);
+  cluster.set_is_from_backup(true);
+  EXPECT_EQ(merge_volumes().size(), 0);
+  cluster.clear_is_from_backup();
+  cluster.set_next_id_after_merge(21);
+  EXPECT_EQ(merge_volumes().size(), 0);
+}
+
+TEST_F(CatalogMergeTest, RecoveredEncryptedVolumeRestoresTheNeedForEncryption) {
+  for (const uint32_t node_id : {1, 2}) {
+    add_answer(node_id, fmt::format("replicas {{ group_id: 200 member_id: {} "
+                                    "voters {{ id: 201 node_id: 1 }} label {{ volume_id: 150 "
+                                    "volume_size_bytes: 4096 "
+                                    "key {{ check_value: 7 ciphertext: 'wrapped' }} }} }}",
+                                    200 + node_id));
+  }
+  apply_merge();
+  proto::WrappedKey& reference = *get_catalog().cluster->mutable_reference_key();
+  EXPECT_EQ(reference.ciphertext(), "wrapped");
+  reference.set_ciphertext("rotated");
+  apply_merge();
+  EXPECT_EQ(get_catalog().cluster->reference_key().ciphertext(), "rotated");
+}
+
+TEST_F(CatalogMergeTest, SnapshotIsNoLongerShared) {
+  get_catalog().snapshots.push_back(parse_message<proto::SnapshotRecord>(
+      "id: 30 volume_id: 10 name: 's' epoch: 1 is_ready: true is_shared: true"));
+  apply_merge();
+  EXPECT_FALSE(get_catalog().snapshots.at(0).is_shared());
+}
+
+TEST_F(CatalogMergeTest, OnlyRestoresAndPrunesFailAndEachCountsOnce) {
+  for (const std::string kind : {"backup", "restore", "verify", "prune"}) {
+    get_catalog().batches.push_back(parse_message<proto::JobBatch>(
+        fmt::format("kind: '{}' job_count: 3 succeeded_count: 1 failed_count: 1", kind)));
+    get_catalog().jobs.push_back(
+        parse_message<proto::JobRecord>(fmt::format("job {{ {} {{}} }}", kind)));
+  }
+  apply_merge();
+  apply_merge();
+  ASSERT_EQ(get_catalog().jobs.size(), 2);
+  EXPECT_TRUE(get_catalog().jobs[0].job().has_backup());
+  EXPECT_TRUE(get_catalog().jobs[1].job().has_verify());
+  for (const proto::JobBatch& batch : get_catalog().batches) {
+    const int added_count = batch.kind() == "restore" || batch.kind() == "prune" ? 1 : 0;
+    EXPECT_EQ(batch.failed_count(), 1 + added_count) << batch.kind();
+    EXPECT_EQ(batch.errors_size(), added_count) << batch.kind();
+  }
+}
+
 TEST_F(CatalogMergeTest, RebuiltCopyStillMakesUpForItsSilentNode) {
   get_catalog().cluster->set_format_version(2);
   get_catalog().nodes[2].set_start_count(7);

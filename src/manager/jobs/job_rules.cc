@@ -59,8 +59,9 @@ Result<> prepare_volume(const JobContext& context, const proto::Job& job, uint64
   volume.set_base_job_number(newest.job_number());
   const proto::SnapshotRecord* base =
       find_snapshot(context, id, newest.snapshot(), newest.identity());
-  const bool has_base = job.has_backup() && !job.backup().is_full() && base != nullptr &&
-                        snapshot != nullptr && base->epoch() <= snapshot->epoch();
+  const bool has_base = job.has_backup() && !job.backup().is_full() &&
+                        !lineage->needs_full_backup() && base != nullptr && snapshot != nullptr &&
+                        base->epoch() <= snapshot->epoch();
   volume.set_base_snapshot(has_base ? newest.snapshot() : "");
   volume.set_base_identity(has_base ? newest.identity() : "");
   return {};
@@ -143,6 +144,7 @@ void update_lineage(JobContext& context, const proto::Job& job, const proto::Job
     proto::LineageRecord::Backup& newest = *lineage.mutable_newest_backup();
     if (volume.base_snapshot().empty()) {
       newest.set_full_job_number(number->second);
+      lineage.clear_needs_full_backup();
     }
     newest.set_job_number(number->second);
     newest.set_snapshot(snapshot->name());

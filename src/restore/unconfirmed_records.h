@@ -1,0 +1,11 @@
+#pragma once
+
+#include "catalog/catalog_loader.h"
+
+namespace steadydisk {
+
+// No inventory confirms some records of an old catalog. This makes them delete nothing, overwrite
+// nothing and grant no access. It is idempotent, and expects the merged volumes.
+void restrict_unconfirmed_records(CatalogContents& catalog);
+
+}  // namespace steadydisk
