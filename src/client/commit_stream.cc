@@ -20,6 +20,8 @@ constexpr Duration kMaxRetryDelay = 100ms;
 constexpr Duration kMaxBackpressureDelay = 8ms;
 constexpr Duration kMaxCommitTimeout = 4s;
 constexpr int kOverloadTimeoutRatio = 32;
+// Of the commit timeout. Backpressure usually means an overload, to which a takeover would add.
+constexpr int kBusyTimeoutRatio = 32;
 
 }  // namespace
 
@@ -58,6 +60,7 @@ void CommitStream::clear() {
   timer_.cancel();
   sent_count_ = 0;
   retry_count_ = 0;
+  first_busy_time_.reset();
 }
 
 bool CommitStream::has_pending_barrier() const {
@@ -88,6 +91,9 @@ void CommitStream::start_attempt() {
   replaced_term_ = locator_.get_term();
   if (primary_id_ != 0 && target->id != primary_id_) {
     observer_.handle_takeover_request();
+  }
+  if (*target != target_) {
+    first_busy_time_.reset();
   }
   target_ = *target;
   exchange_.open(target_.node_id);
@@ -133,6 +139,20 @@ bool CommitStream::leave_slow_primary() {
   }
   observer_.handle_handoff();
   return true;
+}
+
+// A primary that is cut off from its backups never regains its credit, and each refusal restarts
+// the commit timeout.
+void CommitStream::leave_refusing_primary() {
+  const Instant now = pool_.get_time();
+  first_busy_time_ = first_busy_time_.value_or(now);
+  const Duration busy_timeout = std::min(
+      kBusyTimeoutRatio * std::max(timeout_, pool_.get_commit_latency()), kMaxCommitTimeout);
+  if (now - *first_busy_time_ >= busy_timeout) {
+    first_busy_time_.reset();
+    timeout_ = compute_backoff(timeout_, 1, kMaxCommitTimeout);
+    locator_.record_failure();
+  }
 }
 
 void CommitStream::schedule_retry(RetryCause cause) {
@@ -183,6 +203,7 @@ void CommitStream::handle_commit(const CommitReply& reply, size_t index) {
   sent_count_ -= count;
   window_size_ = std::min(window_size_ + count, kMaxWindowSize);
   primary_id_ = target_.id;
+  first_busy_time_.reset();
   retry_count_ = 0;
   raise_watermark(reply.position);
   secured_position_ = std::max(secured_position_, reply.secured_position);
@@ -243,6 +264,8 @@ void CommitStream::handle_rejection(const Rejection& rejection, size_t index) {
       // The primary has accepted the earlier operations, and their commit resumes the stream.
       count_rare_path<"client.backpressure_without_retry">();
       return;
+    } else {
+      leave_refusing_primary();
     }
   } else if (rejection.reason != Rejection::Reason::kNoSpace &&
              (rejection.reason != Rejection::Reason::kOutOfOrder || index == 0)) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 
 #include "client/commit_trace.h"
 #include "client/node_pool.h"
@@ -88,6 +89,7 @@ class CommitStream : private Exchange::Observer {
   void send_operations();
   void schedule_retry(RetryCause cause);
   bool leave_slow_primary();
+  void leave_refusing_primary();
 
   NodePool& pool_;
   GroupId group_id_;
@@ -114,6 +116,7 @@ class CommitStream : private Exchange::Observer {
   Duration minimum_timeout_;
   Duration timeout_;
   Instant progress_time_;
+  std::optional<Instant> first_busy_time_;  // Since the last commit or change of `target_`.
   CommitTrace trace_;
 };
 

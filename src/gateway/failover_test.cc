@@ -105,6 +105,27 @@ TEST_F(FailoverTest, KeepsABackloggedPrimaryWhosePeersAreAlsoSlow) {
   EXPECT_EQ(nodes.takeover_count, 0);
 }
 
+TEST_F(FailoverTest, ReplacesAPrimaryThatAnswersOnlyBusy) {
+  refuse_requests<CommitRequest>(Reason::kBusy, [](NodeId id, const auto&) { return id == 1; });
+  world.schedule_event(5s, [this] { nodes.find_refusal = nullptr; });
+  EXPECT_LT(measure_write(), 2s);
+  EXPECT_EQ(nodes.takeover_count, 1);
+}
+
+TEST_F(FailoverTest, TakeoversBackOffWhileEveryMemberIsBusy) {
+  refuse_requests<CommitRequest>(Reason::kBusy, [](NodeId, const auto&) { return true; });
+  size_t change_count = 0;
+  nodes.filter_reply = [&, previous_id = NodeId{1}](NodeId id, const Message& reply) mutable {
+    if (std::holds_alternative<Rejection>(reply) && std::exchange(previous_id, id) != id) {
+      ++change_count;
+    }
+    return true;
+  };
+  world.schedule_event(10s, [this] { nodes.find_refusal = nullptr; });
+  measure_write();
+  EXPECT_EQ(change_count, 3);
+}
+
 TEST_F(FailoverTest, ReplacesAPrimaryThatAnswersOnlyPings) {
   nodes.filter_reply = [](NodeId id, const Message& reply) {
     return id != 1 || std::holds_alternative<Pong>(reply);
