@@ -192,6 +192,18 @@ TEST_F(RequestOrderTest, EqualLaterRequestDoesNotHideAConflictingOne) {
   EXPECT_THAT(get_delayed_failure(kAttach, clock), HasSubstr(kOutdated));
 }
 
+TEST_F(RequestOrderTest, RequestThatAgreesWithALaterOneOutdatesItsOpposite) {
+  for (const auto& [first, second, opposite] :
+       {std::tuple(kResize, "resize_volume { name: 'v' size_bytes: 16384 }", kDelete),
+        std::tuple(kAttach, kAttach, kDetach)}) {
+    const proto::CatalogClock old_clock = read_clock();
+    require_success(first);
+    const proto::CatalogClock clock = read_clock();
+    EXPECT_EQ(get_delayed_failure(second, old_clock, 1), "");
+    EXPECT_THAT(get_delayed_failure(opposite, clock, 2), HasSubstr(kOutdated));
+  }
+}
+
 TEST_F(RequestOrderTest, RepeatedDeletionSparesAVolumeThatHasBeenUsedSince) {
   const proto::CatalogClock clock = read_clock();
   // Tasks wait for the nodes' reports, so the crash follows only the acceptance.

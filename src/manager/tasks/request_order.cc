@@ -262,6 +262,13 @@ bool is_stamp_later(const Request& request, const proto::RequestStamp& stamp) {
          stamp.request_id() != request.request_id();
 }
 
+// True if a request since the issue of this one has asked for another state.
+bool has_later_conflict(const Request& request, const proto::RequestStamp& stamp) {
+  return is_stamp_later(request, stamp) &&
+         (!has_same_target(request, stamp) ||
+          stamp.conflicting_id() >= request.issue_clock().next_id());
+}
+
 // An abort and a gateway's fence do this in their tasks.
 void cancel_opposite_changes(const Request& request, const Subject& subject) {
   PendingChanges& changes = *subject.pending_changes;
@@ -277,9 +284,10 @@ void cancel_opposite_changes(const Request& request, const Subject& subject) {
   }
 }
 
-// Another request's later stamp stays, or a repetition of this one would pass for the latest.
+// Each request that can take effect outdates the earlier revisions. One with a later conflict has
+// none, and leaves the stamp, or its repetition would pass for the latest request.
 void update_stamp(const Request& request, uint64_t id, proto::RequestStamp& stamp) {
-  if (is_stamp_later(request, stamp)) {
+  if (has_later_conflict(request, stamp)) {
     return;
   }
   if (!has_same_target(request, stamp)) {
@@ -392,7 +400,7 @@ void stamp_subjects(ClusterState& state, const Request& request,
     if (subject.stamp != nullptr) {
       id = id != 0 ? id : state.allocate_id();
       // A delayed detach is admitted for a detached volume, but has preceded a pending attach.
-      if (subject.pending_changes != nullptr && !is_stamp_later(request, *subject.stamp)) {
+      if (subject.pending_changes != nullptr && !has_later_conflict(request, *subject.stamp)) {
         cancel_opposite_changes(request, subject);
       }
       update_stamp(request, id, *subject.stamp);
@@ -405,9 +413,7 @@ void stamp_subjects(ClusterState& state, const Request& request,
 
 Result<> check_stamp(const Request& request, const proto::RequestStamp& stamp,
                      std::string_view kind, std::string_view name) {
-  const bool have_later_requests_agreed =
-      has_same_target(request, stamp) && stamp.conflicting_id() < request.issue_clock().next_id();
-  if (is_stamp_later(request, stamp) && !have_later_requests_agreed) {
+  if (has_later_conflict(request, stamp)) {
     return refuse_outdated_request(kind, name, "changed");
   }
   return {};
