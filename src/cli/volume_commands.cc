@@ -1,6 +1,7 @@
 #include <absl/strings/str_join.h>
 
 #include <memory>
+#include <set>
 
 #include "cli/command.h"
 #include "cli/copy_progress.h"
@@ -33,8 +34,16 @@ struct VolumeArguments {
 // Sends a request that changes the volumes `names`, and reports `action` as done.
 Result<> change_volumes(const CommandContext& context, proto::AdminRequest request,
                         const std::vector<std::string>& names, const std::string& action) {
-  return context.send_request(std::move(request)).map([&](const proto::AdminReply& /*reply*/) {
-    print_changed_names(context.is_json, action, names, "volume");
+  return context.send_request(std::move(request)).map([&](const proto::AdminReply& reply) {
+    const std::set<size_t> unchanged_indexes(reply.unchanged_name_indexes().begin(),
+                                             reply.unchanged_name_indexes().end());
+    std::vector<std::string> changed_names;
+    for (size_t index = 0; index < names.size(); ++index) {
+      if (!unchanged_indexes.contains(index)) {
+        changed_names.push_back(names[index]);
+      }
+    }
+    print_changed_names(context.is_json, action, changed_names, "volume");
   });
 }
 

@@ -184,6 +184,17 @@ TEST_F(RequestOrderTest, RepeatedSnapshotAttachDoesNotUndoALaterCommand) {
   }
 }
 
+TEST_F(RequestOrderTest, SnapshotAttachWaitsUntilTheGatewayHasTheKey) {
+  require_success(kSnapshot);
+  const char* attachment = "attach_volumes { names: 'v@s' gateway: 'gateway' }";
+  gateway_.heartbeat.add_missing_key_volume_ids(get_volume_id());
+  EXPECT_THAT(get_failure(attachment), HasSubstr("does not serve it yet"));
+  gateway_.heartbeat.add_typed_alarms()->set_kind(proto::Alarm::KEY_UNAVAILABLE);
+  EXPECT_TRUE(wait_for_health("degraded"));
+  gateway_.heartbeat.Clear();
+  require_success(attachment);
+}
+
 TEST_F(RequestOrderTest, EqualLaterRequestDoesNotHideAConflictingOne) {
   const proto::CatalogClock clock = read_clock();
   for (const char* request : {kAttach, kDetach, kAttach}) {
@@ -202,6 +213,21 @@ TEST_F(RequestOrderTest, RequestThatAgreesWithALaterOneOutdatesItsOpposite) {
     EXPECT_EQ(get_delayed_failure(second, old_clock, 1), "");
     EXPECT_THAT(get_delayed_failure(opposite, clock, 2), HasSubstr(kOutdated));
   }
+}
+
+TEST_F(RequestOrderTest, LargeRequestWithoutAnEffectOutdatesItsOppositeAfterAFailover) {
+  std::string names;
+  for (int index = 0; index < 64; ++index) {
+    names += fmt::format("names: 'v{}' ", index);
+  }
+  require_success("create_volumes {" + names + "size_bytes: 4096 }");
+  const std::string attachment = "attach_volumes { names: 'v' " + names + "gateway: 'gateway' }";
+  require_success(attachment);
+  const proto::CatalogClock clock = read_clock();
+  require_success(attachment);
+  restart_manager();
+  ASSERT_TRUE(wait_for_health("ok"));
+  EXPECT_THAT(get_delayed_failure(kDetach, clock), HasSubstr(kOutdated));
 }
 
 TEST_F(RequestOrderTest, RepeatedDeletionSparesAVolumeThatHasBeenUsedSince) {

@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+from support.cluster import Cluster
+
 
 @pytest.mark.parametrize("command, code, exit_status", [
     ("volume show missing", "NOT_FOUND", 1),
@@ -32,6 +34,14 @@ def test_conditional_commands_can_be_repeated(shared_cluster, group, selection):
         shared_cluster.run_command(*command, f"--if-{flag}")
         assert shared_cluster.run_command(*command, check=False).returncode == 1
         assert shared_cluster.query_json("snapshot", "list") == snapshots
+
+
+def test_conditional_volume_commands_report_only_their_changes(shared_cluster: Cluster) -> None:
+    creation = ["volume", "create", "--if-not-exists", "--size", "1M", "old"]
+    assert shared_cluster.query_json(*creation) == {"created": ["old"]}
+    assert shared_cluster.query_json(*creation, "new") == {"created": ["new"]}
+    deletion = ["volume", "delete", "--if-exists", "old", "absent", "new"]
+    assert shared_cluster.query_json(*deletion) == {"deleted": ["old", "new"]}
 
 
 def test_conditional_snapshot_of_part_of_a_consistency_group(shared_cluster):

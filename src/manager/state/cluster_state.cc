@@ -281,6 +281,15 @@ VolumeState& ClusterState::add_volume(proto::VolumeRecord record,
   return volume;
 }
 
+void ClusterState::save_deferred_volumes(const std::vector<VolumeId>& ids) {
+  for (const VolumeId id : ids) {
+    if (const VolumeState* volume = find_volume(id);
+        deferred_volume_ids_.erase(id) > 0 && volume != nullptr) {
+      save_volume(*volume);
+    }
+  }
+}
+
 void ClusterState::apply_edit(VolumeState& volume, const VolumeEdit& edit) {
   if (edit.record.consistency_group() != volume.record.consistency_group()) {
     set_consistency_group(volume, edit.record.consistency_group());

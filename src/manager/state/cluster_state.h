@@ -113,7 +113,14 @@ class ClusterState {
   // Each call of `place_group` sees the load of the groups before it.
   VolumeState& add_volume(proto::VolumeRecord record,
                           absl::FunctionRef<proto::GroupRecord()> place_group);
-  void save_volume(const VolumeState& volume) { writer_.put_record(volume.record); }
+  void save_volume(const VolumeState& volume) {
+    deferred_volume_ids_.erase(volume.record.id());
+    writer_.put_record(volume.record);
+  }
+  // Leaves a change of the record to its next save.
+  void defer_volume_save(VolumeId id) { deferred_volume_ids_.insert(id); }
+  // Saves those of the volumes that still have such a change.
+  void save_deferred_volumes(const std::vector<VolumeId>& ids);
   // Saves, indexes and publishes the result of step_attachment() for `volume.record`.
   void apply_edit(VolumeState& volume, const VolumeEdit& edit);
   // Sets the target size, and adds the groups that it needs.
@@ -192,6 +199,7 @@ class ClusterState {
   std::deque<NodeState> nodes_;
   TenantTable tenants_;
   std::map<std::string, GatewayState> gateways_;
+  absl::btree_set<VolumeId> deferred_volume_ids_;
   absl::btree_set<std::string> dirty_gateway_names_;
   absl::btree_set<std::string> failed_schedules_;
   absl::node_hash_map<VolumeId, VolumeState> volumes_;

@@ -190,7 +190,7 @@ void AdminService::start_operation(Operation operation, const proto::AdminReques
                      .and_then(
                          [&] { return check_request_order(context_.state, request, descriptor); })
                      .and_then([&] { return plan_request(request, operation.reply); })) {
-    stamp_subjects(context_.state, request, descriptor);
+    operation.deferred_stamp_ids = stamp_subjects(context_.state, request, descriptor);
     operation.tasks = std::move(*tasks);
   } else {
     operation.first_error = tasks.error();
@@ -221,7 +221,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kCreateVolumes:
       return plan_volume_creation(context_, request.create_volumes(), request.request_id());
     case proto::AdminRequest::kDeleteVolumes:
-      return plan_volume_deletion(context_, request.delete_volumes(), request.request_id());
+      return plan_volume_deletion(context_, request.delete_volumes(), request.request_id(), reply);
     case proto::AdminRequest::kAttachVolumes:
       return plan_attachment(context_, request.attach_volumes());
     case proto::AdminRequest::kDetachVolumes:
@@ -448,6 +448,7 @@ bool AdminService::advance_task(Operation& operation, AdminTask& task, bool is_e
 }
 
 void AdminService::send_reply(Operation& operation) {
+  context_.state.save_deferred_volumes(operation.deferred_stamp_ids);
   if (operation.first_error) {
     Error& error = *operation.first_error;
     std::vector<std::string>& subjects = operation.failed_subjects;

@@ -46,6 +46,7 @@ class AdminService {
     proto::AdminReply reply;
     AdminTasks tasks;                                  // Null once started.
     std::multimap<VolumeId, size_t> deletion_indexes;  // Into `tasks`, if they delete snapshots.
+    std::vector<VolumeId> deferred_stamp_ids;          // From stamp_subjects().
     bool is_snapshot_deletion = false;
     bool is_listing = false;
     std::string tenant;        // If the caller is a provisioner.

@@ -211,8 +211,10 @@ class AttachTask final : public AdminTask {
     }
     const proto::GatewayHeartbeat& heartbeat = gateway_.heartbeat;
     const bool is_applied = heartbeat.applied_revision() >= revision_;
-    if (is_applied && (grant_ == 0 || std::ranges::count(heartbeat.fencing_volume_ids(),
-                                                         export_.volume_id) == 0)) {
+    // A snapshot needs no fence, and a volume's fence ends only once the gateway has the key.
+    const auto& unserved_ids =
+        grant_ == 0 ? heartbeat.missing_key_volume_ids() : heartbeat.fencing_volume_ids();
+    if (is_applied && std::ranges::count(unserved_ids, export_.volume_id) == 0) {
       return Result<>{};
     }
     return wait_or_fail(is_expired, [&] {

@@ -244,6 +244,8 @@ class StatusService::StatusBuilder {
       }
       has_stalled_volume_ |= gateway.is_up() && gateway.heartbeat.has_stalled_volume();
       for (const proto::Alarm& alarm : gateway.heartbeat.typed_alarms()) {
+        // No volume fault shows that the gateway cannot serve a snapshot.
+        is_degraded_ |= alarm.kind() == proto::Alarm::KEY_UNAVAILABLE;
         info.add_alarms(alarm.text());
         add_cause("gateway {} reports: {}", name, alarm.text());
       }

@@ -146,7 +146,8 @@ RequestLedger::Entry& RequestLedger::insert_record(proto::RequestRecord record) 
   return entry;
 }
 
-void RequestLedger::finish_request(Entry& entry, const proto::AdminReply& reply) {
+void RequestLedger::finish_request(Entry& entry, proto::AdminReply reply) {
+  reply.clear_unchanged_name_indexes();  // The API does not return them, so they take no space.
   if (static_cast<ErrorCode>(reply.failure().code()) != ErrorCode::kUnavailable) {
     record_reply(entry, reply);
   }

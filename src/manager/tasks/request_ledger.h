@@ -49,7 +49,7 @@ class RequestLedger {
   };
 
   Entry& insert_record(proto::RequestRecord record);
-  void finish_request(Entry& entry, const proto::AdminReply& reply);
+  void finish_request(Entry& entry, proto::AdminReply reply);
   void record_reply(Entry& entry, const proto::AdminReply& reply);
   void send_reply(Waiter waiter, const proto::AdminReply& reply) const;
   void erase_old_records(const std::string& caller);

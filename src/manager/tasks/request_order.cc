@@ -383,11 +383,11 @@ bool is_resent_across(const Request& request, uint64_t id) {
          id >= request.issue_clock().next_id();
 }
 
-void stamp_subjects(ClusterState& state, const Request& request,
-                    const RequestDescriptor& descriptor) {
+std::vector<VolumeId> stamp_subjects(ClusterState& state, const Request& request,
+                                     const RequestDescriptor& descriptor) {
   // A deleted object has no stamp, and until then one would only refuse an equal request.
   if (has_access(descriptor, Access::kDelete)) {
-    return;
+    return {};
   }
   if (GatewayState* gateway = state.find_gateway(request.fence_gateway().name());
       gateway != nullptr && !gateway->is_removed) {
@@ -395,6 +395,7 @@ void stamp_subjects(ClusterState& state, const Request& request,
     state.save_gateway(*gateway);
   }
   uint64_t id = 0;
+  std::vector<VolumeId> deferred_ids;
   const std::vector<Subject> subjects = SubjectResolver(state, request, descriptor).take_subjects();
   for (const Subject& subject : subjects) {
     if (subject.stamp != nullptr) {
@@ -406,9 +407,13 @@ void stamp_subjects(ClusterState& state, const Request& request,
       update_stamp(request, id, *subject.stamp);
       if (!subject.is_volume || subjects.size() <= kMaxVolumesSavedAtOnce) {
         subject.save_record(state.get_writer());
+      } else {
+        state.defer_volume_save(subject.id);
+        deferred_ids.push_back(subject.id);
       }
     }
   }
+  return deferred_ids;
 }
 
 Result<> check_stamp(const Request& request, const proto::RequestStamp& stamp,

@@ -28,9 +28,9 @@ Result<> check_request_order(ClusterState& state, const proto::AdminRequest& req
 // ledger has no record of that attempt.
 bool is_resent_across(const proto::AdminRequest& request, uint64_t id);
 // Call once the request is accepted. If it names many volumes, their stamps become durable with
-// their next changes.
-void stamp_subjects(ClusterState& state, const proto::AdminRequest& request,
-                    const RequestDescriptor& descriptor);
+// their next changes. It returns those volumes, for save_deferred_volumes() before the reply.
+std::vector<VolumeId> stamp_subjects(ClusterState& state, const proto::AdminRequest& request,
+                                     const RequestDescriptor& descriptor);
 
 // The same for a subject that is not in the ClusterState.
 Result<> check_stamp(const proto::AdminRequest& request, const proto::RequestStamp& stamp,

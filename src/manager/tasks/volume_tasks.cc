@@ -164,8 +164,11 @@ struct CreationBatch {
 class CreateVolumeTask final : public AdminTask {
  public:
   CreateVolumeTask(const AdminContext& context, std::shared_ptr<CreationBatch> batch,
-                   proto::VolumeRecord record)
-      : AdminTask(context, record.name()), batch_(std::move(batch)), record_(std::move(record)) {
+                   uint32_t name_index, proto::VolumeRecord record)
+      : AdminTask(context, record.name()),
+        batch_(std::move(batch)),
+        name_index_(name_index),
+        record_(std::move(record)) {
     if (record_.has_origin()) {
       origin_id_ = get_referenced_snapshot(state_, record_.origin()).id();
     }
@@ -214,8 +217,11 @@ class CreateVolumeTask final : public AdminTask {
   }
 
   void fill_reply(proto::AdminReply& reply) const override {
-    *reply.add_volumes() =
-        make_volume_info(state_, *state_.find_volume(record_.id()), /*with_groups=*/false);
+    const VolumeState& volume = state_.get_volume(record_.id());
+    *reply.add_volumes() = make_volume_info(state_, volume, /*with_groups=*/false);
+    if (volume.record.create_request_id() != record_.create_request_id()) {
+      reply.add_unchanged_name_indexes(name_index_);
+    }
   }
 
  private:
@@ -289,6 +295,7 @@ class CreateVolumeTask final : public AdminTask {
   }
 
   std::shared_ptr<CreationBatch> batch_;
+  uint32_t name_index_;
   proto::VolumeRecord record_;
   uint64_t origin_id_ = 0;
   KeyWrapping key_wrapping_;
@@ -390,27 +397,31 @@ Result<AdminTasks> plan_volume_creation(const AdminContext& context,
           }
           record->set_name(name);
           record->set_create_request_id(request_id);
-          tasks.push_back(std::make_unique<CreateVolumeTask>(context, batch, std::move(*record)));
+          tasks.push_back(
+              std::make_unique<CreateVolumeTask>(context, batch, tasks.size(), std::move(*record)));
         }
         return tasks;
       });
 }
 
 Result<AdminTasks> plan_volume_deletion(const AdminContext& context,
-                                        const proto::DeleteVolumes& request, uint64_t request_id) {
+                                        const proto::DeleteVolumes& request, uint64_t request_id,
+                                        proto::AdminReply& reply) {
   if (Result<> valid = validate_name_list({request.names().begin(), request.names().end()});
       !valid) {
     return tl::unexpected(valid.error());
   }
   const proto::DeletionRecord* first_attempt = context.state.find_deletion(request_id);
   AdminTasks tasks;
-  for (const std::string& name : request.names()) {
+  for (int index = 0; index < request.names_size(); ++index) {
+    const std::string& name = request.names(index);
     const VolumeState* volume = context.state.find_volume(name);
     if (first_attempt != nullptr &&
         (volume == nullptr || volume->record.id() >= first_attempt->next_id())) {
       continue;
     }
     if (volume == nullptr && request.if_exists()) {
+      reply.add_unchanged_name_indexes(index);
       continue;
     }
     if (volume == nullptr) {
