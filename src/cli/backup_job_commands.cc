@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -173,7 +174,8 @@ Result<> restore_all(const CommandContext& context, const JobArguments& argument
   }
   std::set<std::string> existing_names;
   for (const proto::VolumeInfo& volume : volumes->volumes()) {
-    if (volume.state() != "importing") {
+    // The manager refuses a volume that is being created, unless an import creates it.
+    if (volume.state() != "importing" && volume.state() != "creating") {
       existing_names.insert(volume.name());
     }
   }
@@ -194,6 +196,18 @@ Result<> restore_all(const CommandContext& context, const JobArguments& argument
         restore.mutable_job()->mutable_source()->set_volume(info.volume());
         restore.mutable_job()->mutable_source()->set_snapshot(info.snapshot());
       }
+    }
+  }
+  // Each job then restores the snapshot of this listing. It refuses a name that is ambiguous.
+  std::map<std::string, std::set<std::string>> identities;
+  for (const auto* infos : {&page->backups(), &page->unusable_backups()}) {
+    for (const proto::BackupInfo& info : *infos) {
+      identities[info.volume()].insert(info.identity());
+    }
+  }
+  for (proto::StartJobs::Restore& restore : *start.mutable_restores()->mutable_restores()) {
+    if (const auto& listed = identities[restore.target()]; listed.size() == 1) {
+      restore.mutable_job()->set_identity(*listed.begin());
     }
   }
   if (names.empty()) {

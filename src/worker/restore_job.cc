@@ -1,3 +1,5 @@
+#include <vector>
+
 #include "backup/snapshot_reader.h"
 #include "backup/stream_import.h"
 #include "repository/read_ahead_source.h"
@@ -10,10 +12,17 @@ namespace {
 
 using repository::BackupReader;
 
-Result<BackupReader> open_source(repository::ObjectStore& store,
-                                 const proto::BackupSelection& source) {
+Result<BackupReader> open_source(repository::ObjectStore& store, const proto::RestoreJob& job) {
+  const proto::BackupSelection& source = job.source();
+  const auto is_other_snapshot = [&](const repository::BackupHeader& header) {
+    return !job.identity().empty() && header.snapshot.identity != job.identity();
+  };
   return select_backups(store, source)
-      .and_then([&](const repository::BackupListing& listing) -> Result<BackupReader> {
+      .and_then([&](repository::BackupListing listing) -> Result<BackupReader> {
+        std::erase_if(listing.backups, is_other_snapshot);
+        std::erase_if(listing.unusable_backups, [&](const repository::UnusableBackup& backup) {
+          return backup.header && is_other_snapshot(*backup.header);
+        });
         if (listing.backups.empty()) {
           return tl::unexpected(explain_empty_listing(listing, source));
         }
@@ -78,7 +87,7 @@ Result<> import_backup(Attempt& attempt, const backup::Environment& environment,
 }  // namespace
 
 Result<> run_restore(Attempt& attempt) {
-  return open_source(attempt.store, attempt.get_job().restore().source())
+  return open_source(attempt.store, attempt.get_job().restore())
       .and_then([&](const BackupReader& reader) {
         return attempt.access_cluster([&](const backup::Environment& environment) {
           return import_backup(attempt, environment, reader);

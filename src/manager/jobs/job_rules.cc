@@ -175,6 +175,17 @@ proto::Job make_retention_job(const proto::Job& backup) {
   return prune;
 }
 
+// The next attempt then continues the import, even if the snapshot's name has been reused.
+void store_restore_identity(const JobContext& context, proto::Job& job) {
+  const VolumeState* volume =
+      job.has_restore() ? context.leader.state.find_volume(job.volumes(0).name()) : nullptr;
+  if (volume != nullptr && job.restore().identity().empty() &&
+      job.restore().source().id().empty() &&
+      volume->record.import_state().snapshot() == job.restore().source().snapshot()) {
+    job.mutable_restore()->set_identity(volume->record.import_state().identity());
+  }
+}
+
 bool should_retry(const proto::JobRecord& record, ErrorCode code) {
   const bool is_transient = code == ErrorCode::kUnavailable || code == ErrorCode::kFenced;
   return !record.job().schedule().empty() || (is_transient && is_durable(record.job()) &&
@@ -255,6 +266,7 @@ void finish_attempt(JobContext& context, JobEntry& entry, proto::JobResult resul
     context.queue.finish_job(entry, result);
     return;
   }
+  store_restore_identity(context, *entry.record.mutable_job());
   // The first retry is immediate, so that it still precedes the backup of a newer snapshot.
   const uint32_t failure_count = entry.record.failure_count();
   context.queue.retry_job(
