@@ -38,6 +38,17 @@ Result<> select_snapshots(ClusterState& state, const proto::BackupSelection& sel
   return result;
 }
 
+// Omits the volumes that have joined since the snapshot. The members import a cut one by one, so
+// the ids prove nothing for an imported snapshot.
+size_t count_group_volumes(ClusterState& state, const std::string& group,
+                           const proto::SnapshotRecord& snapshot) {
+  return std::ranges::count_if(state.list_consistency_group(group), [&](const VolumeState* volume) {
+    return !snapshot.imported_cut_identity().empty() || is_recovered_snapshot(snapshot) ||
+           std::max(volume->record.id(), volume->record.join_id()) < snapshot.id() ||
+           volume->snapshots.contains(snapshot.name());
+  });
+}
+
 Result<Jobs> plan_backups(ClusterState& state, const proto::StartJobs::Backups& request) {
   Snapshots snapshots;
   for (const proto::BackupSelection& selection : request.snapshots()) {
@@ -60,7 +71,7 @@ Result<Jobs> plan_backups(ClusterState& state, const proto::StartJobs::Backups& 
     job.mutable_backup()->set_is_full(request.is_full());
     job.mutable_backup()->set_consistency_group(record.consistency_group());
     job.mutable_backup()->set_group_volume_count(
-        state.list_consistency_group(record.consistency_group()).size());
+        count_group_volumes(state, record.consistency_group(), *snapshot));
     proto::JobVolume& volume = *job.add_volumes();
     volume.set_name(record.name());
     volume.set_lineage_volume_id(record.id());
