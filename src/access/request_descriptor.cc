@@ -121,7 +121,8 @@ void describe_body(DescriptorBuilder builder, const proto::StartJobs& body) {
 
 void describe_body(DescriptorBuilder builder, const proto::ChangeStandbys& body) {
   if (body.action() == proto::ChangeStandbys::LIST) {
-    builder.require_role(RequiredRole::kReadOnly);
+    builder.require_role(body.requested_snapshot().empty() ? RequiredRole::kReadOnly
+                                                           : RequiredRole::kAdmin);
     return;
   }
   builder.add_subjects(Scope::kVolume, Access::kChangeAttachment, body.volumes())

@@ -309,11 +309,12 @@ void add_backups(const proto::BackupStatus& status, MetricSet& metrics) {
       "paused_repositories", "Repositories whose pruning a catalog restore has paused.",
       std::ranges::count_if(status.repositories(), &proto::Repository::is_pruning_paused));
   for (const proto::Standby& standby : status.standbys()) {
-    metrics.add_value("standby_recovery_point_timestamp_seconds",
-                      "When the snapshots that a promotion uses were taken, or 0 without any.",
-                      standby.cut_unix_seconds(),
-                      {{"volume", standby.members(0).volume()},
-                       {"consistency_group", standby.consistency_group()}});
+    metrics.add_value(
+        "standby_recovery_point_timestamp_seconds",
+        "When the snapshots that a promotion uses were taken, or 0 without any.",
+        standby.is_lag_unknown() && standby.is_overdue() ? 0 : standby.cut_unix_seconds(),
+        {{"volume", standby.members(0).volume()},
+         {"consistency_group", standby.consistency_group()}});
   }
   metrics.add_value("overdue_standbys",
                     "Standbys whose recovery point is older than their max-lag.",
