@@ -23,6 +23,5 @@ It checks them before that answer too. Deleting the volume after a refusal could
 
 ## Cost
 
-None. A snapshot that takes the last free count between the two requests still leaves the volume.
-So does a failed import [under a leader of 0.1.0](bug-stale-import.md), which has no conditional deletion. No fix has been tried for
-either, and `tests/known_issues/test_refused_import.py` shows both.
+None. A snapshot that took the last free count between the two requests still left the volume, until
+[the creation marked it](bug-restore-left-empty-volume.md). `tests/e2e/test_refused_import.py` shows that case.

@@ -37,14 +37,23 @@ class ImportSession {
         is_job_(environment.job_attempt_id != 0),
         volume_name_(target.volume),
         consistency_group_(target.consistency_group),
-        discards_changes_(target.discards_changes) {}
+        discards_changes_(target.discards_changes),
+        data_bytes_(target.data_bytes) {}
 
   Result<uint64_t> import_records(RecordSource source, const StreamHeader& header) {
     if (Result<> begun = begin_import(header); !begun) {
       return tl::unexpected(begun.error());
     }
     const bool is_resumed = state_.is_started();
-    const Result<> has_keys = cipher_.load_keys(client_, header);
+    const Result<> has_keys = cipher_.load_keys(client_, header).map_error([&](Error error) {
+      if (is_job_ && error.code == ErrorCode::kPermissionDenied) {
+        error = {ErrorCode::kFailedPrecondition,
+                 fmt::format("volume '{}' and its backup have different keys, which a worker "
+                             "cannot convert; delete the volume, and create it from the backup",
+                             volume_name_)};
+      }
+      return error;
+    });
     if (is_resumed && !has_keys) {
       return make_unfinished_error(has_keys.error());
     }
@@ -52,17 +61,20 @@ class ImportSession {
       if (Result<> unmodified = has_keys.and_then(
               [&] { return discards_changes_ ? Result<>() : check_unmodified(); });
           !unmodified) {
-        // Even a volume that this session has created stays: its data is another writer's.
+        // A volume that was created without a mark stays: its data is another writer's.
         const Error cause = client_.explain_error(unmodified.error());
         return make_refusal_error(
-            cause, is_superseded(cause) ? Result<>() : cancel_import(/*deletes_volume=*/false));
+            cause, is_superseded(cause) ? Result<>() : cancel_import(state_.has_created_volume()));
       }
     }
     // Release 0.2.0 can have recorded the progress of an earlier volume's import, and have let that
     // one write here. Without a checked offset, the import therefore starts again from the base.
     const uint64_t resumed_offset =
         state_.checked_offset() == state_.applied_offset() ? state_.applied_offset() : 0;
-    const Result<> result = start_writes(resumed_offset)
+    const Result<> result = count_added_bytes()
+                                .and_then([&](uint64_t added_bytes) {
+                                  return start_writes(resumed_offset, added_bytes);
+                                })
                                 .and_then([&] {
                                   return (is_resumed || discards_changes_) && resumed_offset == 0
                                              ? restore_base(client_, get_pair())
@@ -74,14 +86,15 @@ class ImportSession {
       return resumed_offset;
     }
     if (is_stream_invalid_ && !is_resumed) {
-      return make_refusal_error(result.error(), undo_import());
+      return make_refusal_error(result.error(),
+                                undo_import(is_volume_created_ || state_.has_created_volume()));
     }
     return make_unfinished_error(client_.explain_error(result.error()));
   }
 
   // The new grant also makes the manager refuse a delayed renewal, whose offset would claim blocks
   // that have been undone.
-  Result<> undo_import() {
+  Result<> undo_import(bool deletes_volume) {
     client_.stop_renewals();
     return take_grant(make_request(proto::ChangeImport::TAKE_OVER))
         .and_then([&] {
@@ -89,7 +102,7 @@ class ImportSession {
                      ? Result<>()
                      : start_writes(0).and_then([&] { return restore_base(client_, get_pair()); });
         })
-        .and_then([&] { return cancel_import(is_volume_created_); });
+        .and_then([&] { return cancel_import(deletes_volume || state_.abort_deletes_volume()); });
   }
 
   // The query covers every group, so it returns only once they have fenced the import's client.
@@ -134,6 +147,8 @@ class ImportSession {
     }
     proto::AdminRequest creation;
     creation.mutable_create_volumes()->add_names(volume_name_);
+    *creation.mutable_create_volumes()->mutable_first_import() = change;
+    creation.mutable_create_volumes()->mutable_first_import()->set_deletes_volume(is_job_);
     creation.mutable_create_volumes()->set_consistency_group(consistency_group_);
     creation.mutable_create_volumes()->set_size_bytes(header.size_bytes);
     creation.mutable_create_volumes()->set_stripe_size_bytes(header.layout.stripe_size_bytes);
@@ -151,13 +166,24 @@ class ImportSession {
       creation.mutable_create_volumes()->clear_stripe_size_bytes();
       created = client_.send_request(creation);
     }
-    return created.and_then([&](const proto::AdminReply& reply) {
-      is_volume_created_ = true;
-      for (const proto::VolumeInfo& volume : reply.volumes()) {
-        request.set_subject_id(volume.id());
-      }
-      return take_grant(request);
-    });
+    // The request of an earlier attempt may have created it meanwhile.
+    if (!created) {
+      return created.error().code == ErrorCode::kAlreadyExists ? take_grant(request)
+                                                               : tl::unexpected(created.error());
+    }
+    is_volume_created_ = true;
+    for (const proto::VolumeInfo& volume : created->volumes()) {
+      request.set_subject_id(volume.id());
+    }
+    result = take_grant(request);
+    if (result || result.error().code == ErrorCode::kUnavailable) {
+      return result ? result : make_unfinished_error(result.error());
+    }
+    // Without a grant, this ends only an import that no client has begun.
+    change.set_action(proto::ChangeImport::CANCEL);
+    change.set_grant(state_.grant());
+    change.set_deletes_volume(true);
+    return make_refusal_error(result.error(), send_request(request));
   }
 
   Result<> take_grant(const proto::AdminRequest& request) {
@@ -198,9 +224,24 @@ class ImportSession {
     });
   }
 
-  Result<> start_writes(uint64_t applied_offset) {
+  // The import replaces what has been written since the base, such as by an earlier attempt.
+  Result<uint64_t> count_added_bytes() {
+    uint64_t added_bytes = data_bytes_;
+    const auto subtract_range = [&](Interval bytes, bool is_data) {
+      added_bytes -= is_data ? std::min(added_bytes, bytes.end - bytes.begin) : 0;
+      return Result<>();
+    };
+    return (added_bytes == 0 ? Result<>()
+                             : visit_changes(client_, *volume_, state_.base_snapshot(),
+                                             {0, volume_->get_size()}, subtract_range))
+        .map([&] { return added_bytes; });
+  }
+
+  Result<> start_writes(uint64_t applied_offset, uint64_t added_bytes = 0) {
     state_.set_applied_offset(applied_offset);
-    return send_request(make_request(proto::ChangeImport::START_WRITES));
+    proto::AdminRequest request = make_request(proto::ChangeImport::START_WRITES);
+    request.mutable_change_import()->set_data_bytes(added_bytes);
+    return send_request(std::move(request));
   }
 
   Result<> apply_records(RecordSource source) {
@@ -257,7 +298,8 @@ class ImportSession {
   }
 
   tl::unexpected<Error> make_unfinished_error(const Error& cause) const {
-    if (is_superseded(cause)) {
+    // A standby repeats its import by itself, and refuses `abort-import`.
+    if (is_superseded(cause) || discards_changes_) {
       return tl::unexpected(cause);
     }
     return make_error(cause.code,
@@ -272,6 +314,7 @@ class ImportSession {
   std::string volume_name_;
   std::string consistency_group_;
   bool discards_changes_;
+  uint64_t data_bytes_;
   proto::ImportState state_;
   std::unique_ptr<Volume> volume_;
   std::unique_ptr<Volume> base_;
@@ -321,12 +364,15 @@ Result<uint64_t> import_records(const Environment& environment, const StreamHead
 }
 
 Result<> abort_import(const Environment& environment, const std::string& volume) {
-  return ImportSession(environment, {volume}).undo_import().map_error([](Error error) {
-    if (error.code == ErrorCode::kNoSpace) {
-      error.message += ". Free some space, or use --no-undo to keep the partly imported contents";
-    }
-    return error;
-  });
+  return ImportSession(environment, {volume})
+      .undo_import(/*deletes_volume=*/false)
+      .map_error([](Error error) {
+        if (error.code == ErrorCode::kNoSpace) {
+          error.message +=
+              ". Free some space, or use --no-undo to keep the partly imported contents";
+        }
+        return error;
+      });
 }
 
 Result<> abandon_import(const Environment& environment, const std::string& volume) {

@@ -24,6 +24,7 @@ struct ImportTarget {
   std::string volume;
   std::string consistency_group;  // Of a volume that the import creates.
   bool discards_changes = false;  // Restores the base of a modified volume, instead of failing.
+  uint64_t data_bytes = 0;        // That the records have, if it is known.
 };
 
 // Calls its argument with each record, up to the first error. Any other error is the source's.
@@ -33,7 +34,8 @@ using RecordSource = absl::FunctionRef<Result<>(RecordVisitor)>;
 Result<uint64_t> import_records(const Environment& environment, const StreamHeader& header,
                                 RecordSource source, const ImportTarget& target);
 
-// Ends an unfinished import, and gives the volume the contents that it had before.
+// Ends an unfinished import, and gives the volume the contents that it had before, or deletes it
+// if a job's import has created it.
 Result<> abort_import(const Environment& environment, const std::string& volume);
 // Ends an unfinished import, and leaves what it has written. This needs no free space.
 Result<> abandon_import(const Environment& environment, const std::string& volume);

@@ -2,9 +2,11 @@
 #include <absl/time/clock.h>
 
 #include <algorithm>
+#include <chrono>
 #include <functional>
 #include <map>
 #include <memory>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -13,6 +15,7 @@
 #include "cli/progress_line.h"
 #include "cli/unit_options.h"
 #include "control/job_description.h"
+#include "control/standby_rules.h"
 
 namespace steadydisk {
 namespace {
@@ -22,6 +25,8 @@ using Standbys = google::protobuf::RepeatedPtrField<proto::Standby>;
 using Predicate = std::function<bool(const proto::Standby&)>;
 
 constexpr Duration kPollInterval = 200ms;
+// A demotion does not need a worker, so it does not wait longer for one.
+constexpr Duration kFirstPollTimeout = 10s;
 
 struct StandbyArguments {
   std::vector<std::string> volumes;
@@ -29,6 +34,7 @@ struct StandbyArguments {
   std::string repository;
   std::string source_cluster;
   std::string snapshot;
+  uint64_t requester_id = 0;  // Nonzero makes a listing request `snapshot`.
   Duration max_lag = 60s;
   bool is_wait_skipped = false;
 };
@@ -44,6 +50,10 @@ Result<Standbys> send_change(const CommandContext& context, const StandbyArgumen
   change.set_source_cluster(arguments.source_cluster);
   change.set_max_lag_seconds(arguments.max_lag / 1s);
   change.set_expected_source_snapshot(arguments.snapshot);
+  if (action == Change::DEMOTE || arguments.requester_id != 0) {
+    change.set_requested_snapshot(arguments.snapshot);
+    change.set_requester_id(arguments.requester_id);
+  }
   return context.send_request(std::move(request)).map([](proto::AdminReply reply) {
     return std::move(*reply.mutable_standbys());
   });
@@ -68,9 +78,10 @@ void print_standbys(const CommandContext& context, const Standbys& standbys,
     Json& json = array.emplace_back(convert_to_json(standby));
     json["state"] = state_name;
     json["snapshot"] = time == 0 ? Json() : Json(snapshot);
-    json["lag_seconds"] = time == 0 ? Json() : Json(lag_seconds);
-    rows.push_back({standby.name(), state_name, snapshot, time == 0 ? "" : format_unix_time(time),
-                    time == 0 ? "" : absl::FormatDuration(absl::Seconds(lag_seconds)),
+    const bool has_lag = time != 0 && !standby.is_lag_unknown();
+    json["lag_seconds"] = has_lag ? Json(lag_seconds) : Json();
+    rows.push_back({standby.name(), state_name, snapshot, has_lag ? format_unix_time(time) : "",
+                    has_lag ? absl::FormatDuration(absl::Seconds(lag_seconds)) : "",
                     standby.repository(), standby.last_error()});
   }
   context.is_json ? print_json(array) : print_table(rows);
@@ -117,6 +128,47 @@ Result<Standbys> wait_for_standbys(const CommandContext& context, const StandbyA
 
 bool has_cut(const proto::Standby& standby) { return standby.cut_unix_seconds() != 0; }
 
+// Returns once a poll that has started since this call has found no newer snapshot of that name.
+Result<Standbys> wait_for_snapshot(const CommandContext& context, StandbyArguments arguments) {
+  fmt::print(stderr, "waiting until the recovery point is '{}'\n", arguments.snapshot);
+  std::random_device random;
+  arguments.requester_id = std::uniform_int_distribution<uint64_t>(1)(random);
+  arguments.is_wait_skipped = false;
+  return wait_for_standbys(context, arguments, [&](const proto::Standby& standby) {
+    // A promotion refuses a paused standby, and names the remedy.
+    return has_cut_name(standby, arguments.snapshot) &&
+           (!standby.is_request_pending() || standby.is_paused());
+  });
+}
+
+const proto::Standby* find_standby(const Standbys& standbys, uint64_t id) {
+  const auto standby = std::ranges::find(standbys, id, &proto::Standby::id);
+  return standby == standbys.end() ? nullptr : &*standby;
+}
+
+// A standby also disappears with `standby remove`.
+Result<> check_volumes_reverted(const CommandContext& context, const proto::Standby& standby) {
+  for (const proto::Standby::Member& member : standby.members()) {
+    proto::AdminRequest request;
+    request.mutable_list_volumes()->set_name(member.volume());
+    const Result<proto::AdminReply> reply = context.send_request(std::move(request));
+    if (!reply) {
+      return tl::unexpected(reply.error());
+    }
+    for (const proto::VolumeInfo& volume : reply->volumes()) {
+      if (volume.state() == "importing" || volume.state() == "reverting" ||
+          volume.is_revert_aborted() ||
+          (member.snapshot_epoch() != 0 && volume.revert_epoch() != member.snapshot_epoch())) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "standby '{}' has ended, but volume '{}' is {}, and has not been "
+                          "reverted to snapshot '{}'",
+                          standby.name(), volume.name(), volume.state(), member.snapshot());
+      }
+    }
+  }
+  return {};
+}
+
 // The volumes of the newest backup that covers the whole group.
 Result<std::vector<std::string>> find_group_members(const CommandContext& context,
                                                     const StandbyArguments& arguments) {
@@ -152,12 +204,31 @@ Result<std::vector<std::string>> find_group_members(const CommandContext& contex
 
 Result<> start_following(const CommandContext& context, const StandbyArguments& arguments,
                          Change::Action action) {
-  return send_change(context, arguments, action)
+  const Result<Standbys> added = send_change(context, arguments, action);
+  // A backup that follows a demotion must also follow the first poll, or it would be ignored.
+  const auto poll_deadline = std::chrono::steady_clock::now() + kFirstPollTimeout;
+  const auto is_following = [&](const proto::Standby& standby) {
+    return has_cut(standby) && (!standby.is_lag_unknown() || !standby.last_error().empty() ||
+                                std::chrono::steady_clock::now() > poll_deadline);
+  };
+  return added
       .and_then([&](const Standbys&) {
-        return wait_for_standbys(context, arguments, has_cut,
-                                 /*stops_at_error=*/action == Change::CREATE);
+        return !arguments.snapshot.empty()
+                   ? wait_for_snapshot(context, arguments)
+                   : wait_for_standbys(context, arguments, is_following,
+                                       /*stops_at_error=*/action == Change::CREATE);
       })
-      .map([&](const Standbys& standbys) { print_standbys(context, standbys); });
+      .and_then([&](const Standbys& standbys) -> Result<> {
+        for (const proto::Standby& standby : *added) {
+          if (find_standby(standbys, standby.id()) == nullptr) {
+            return make_error(ErrorCode::kNotFound,
+                              "another command has removed or promoted standby '{}'",
+                              standby.name());
+          }
+        }
+        print_standbys(context, standbys);
+        return {};
+      });
 }
 
 Result<> run_create(const CommandContext& context, StandbyArguments& arguments) {
@@ -173,21 +244,47 @@ Result<> run_demote(const CommandContext& context, const StandbyArguments& argum
   return start_following(context, arguments, Change::DEMOTE);
 }
 
-Result<> run_promote(const CommandContext& context, const StandbyArguments& arguments) {
-  const auto has_snapshot = [&](const proto::Standby& standby) {
-    return arguments.snapshot.empty() || standby.source_snapshot() == arguments.snapshot;
-  };
-  if (!arguments.snapshot.empty()) {
-    fmt::print(stderr, "waiting until the recovery point is '{}'\n", arguments.snapshot);
-  }
-  return wait_for_standbys(context, arguments, has_snapshot)
-      .and_then([&](const Standbys&) { return send_change(context, arguments, Change::PROMOTE); })
-      .and_then([&](const Standbys& promoted) {
-        return wait_for_standbys(context, arguments, [](const proto::Standby&) { return false; })
-            .map([&](const Standbys&) {
-              print_standbys(context, promoted, arguments.is_wait_skipped ? "" : "promoted");
+// Returns the standbys as they are before their promotion.
+Result<Standbys> prepare_promotion(const CommandContext& context,
+                                   const StandbyArguments& arguments) {
+  return wait_for_standbys(context, arguments, [](const proto::Standby&) { return true; })
+      .and_then([&](const Standbys& standbys) -> Result<Standbys> {
+        const bool is_refused =
+            arguments.is_wait_skipped && !std::ranges::all_of(standbys, [&](const auto& standby) {
+              return has_cut_name(standby, arguments.snapshot);
             });
+        return arguments.snapshot.empty() || is_refused ? standbys
+                                                        : wait_for_snapshot(context, arguments);
       });
+}
+
+Result<> run_promote(const CommandContext& context, const StandbyArguments& arguments) {
+  const Result<Standbys> listed = prepare_promotion(context, arguments);
+  Result<Standbys> promoted = listed.and_then(
+      [&](const Standbys&) { return send_change(context, arguments, Change::PROMOTE); });
+  if (!promoted) {
+    return tl::unexpected(promoted.error());
+  }
+  for (const proto::Standby& standby : *listed) {
+    if (standby.is_lag_unknown() && !standby.last_error().empty()) {
+      fmt::print(stderr, "warning: standby '{}' had imported nothing since its demotion: {}\n",
+                 standby.name(), standby.last_error());
+    }
+    // A request that is repeated after a failover omits the promotions that have ended.
+    if (find_standby(*promoted, standby.id()) == nullptr) {
+      *promoted->Add() = standby;
+    }
+  }
+  Result<> result = wait_for_standbys(context, arguments, [](const proto::Standby&) {
+                      return false;
+                    }).map([](const Standbys&) {});
+  for (const proto::Standby& standby : *promoted) {
+    if (result && !arguments.is_wait_skipped) {
+      result = check_volumes_reverted(context, standby);
+    }
+  }
+  return result.map(
+      [&] { print_standbys(context, *promoted, arguments.is_wait_skipped ? "" : "promoted"); });
 }
 
 template <Change::Action kAction>
@@ -237,7 +334,15 @@ void add_standby_commands(CLI::App& app, CommandContext& context) {
   for (CLI::App* command : {&create, &promote, &demote}) {
     command->add_flag("--no-wait", arguments->is_wait_skipped, "Return once the change is saved");
   }
-  promote.add_option("--at", arguments->snapshot, "First wait until this is the recovery point")
+  demote
+      .add_option("--from", arguments->snapshot,
+                  "The source's snapshot that replaces the contents, even if it may be older")
+      ->type_name("SNAPSHOT")
+      ->check(validator)
+      ->excludes("--no-wait");
+  promote
+      .add_option("--at", arguments->snapshot,
+                  "First import the source's newest snapshot of this name")
       ->type_name("SNAPSHOT")
       ->check(validator);
 }

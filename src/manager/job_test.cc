@@ -184,6 +184,126 @@ TEST_F(JobTest, AttemptPermitsOnlyReadsOfItsVolumesWhileItRuns) {
               HasSubstr("no running attempt"));
 }
 
+class ImportJobTest : public JobTest {
+ protected:
+  static constexpr const char* kStream = "snapshot: 's' identity: 'i' size_bytes: 1073741824";
+
+  // Returns the first field of the attempt's requests.
+  std::string wait_for_request_prefix() {
+    return fmt::format("job_attempt_id: {} ", wait_for_attempt().first);
+  }
+  void demote_volume() {
+    ASSERT_EQ(get_failure("change_standbys { action: DEMOTE volumes: 'v0' repository: 'r' "
+                          "max_lag_seconds: 60 }"),
+              "");
+  }
+  proto::Standby get_standby() { return run_request("change_standbys {}").standbys().at(0); }
+  std::string get_volume_state(const std::string& name) {
+    return run_request("list_volumes { name: '" + name + "' }").volumes().at(0).state();
+  }
+  // Returns the failure of START_WRITES.
+  std::string start_standby_import(uint64_t data_bytes) {
+    const std::string prefix = wait_for_request_prefix();
+    const uint64_t grant =
+        run_request(fmt::format("{}change_import {{ volume: 'v0' {} }}", prefix, kStream))
+            .import_state()
+            .grant();
+    return get_failure(fmt::format(
+        "{}change_import {{ action: START_WRITES volume: 'v0' grant: {} data_bytes: {} }}", prefix,
+        grant, data_bytes));
+  }
+  void start_restore() {
+    ASSERT_EQ(get_failure("start_jobs { repository: 'r' restores { restores { target: 'new' "
+                          "job { source { volume: 'old' snapshot: 's' } } } } }"),
+              "");
+  }
+  static std::string format_creation() {
+    return fmt::format(
+        "create_volumes {{ names: 'new' size_bytes: 1073741824 first_import {{ {} "
+        "deletes_volume: true }} }}",
+        kStream);
+  }
+};
+
+TEST_F(ImportJobTest, VolumeOfARestoreIsUnattachableFromItsCreationAndBindsTheNextAttempt) {
+  start_restore();
+  ASSERT_EQ(get_failure(wait_for_request_prefix() + format_creation()), "");
+  worker_.finish_attempt(wait_for_attempt().first, make_failed_result(ErrorCode::kUnavailable));
+  EXPECT_EQ(wait_for_attempt().second.restore().identity(), "i");
+  restart_manager();
+  EXPECT_EQ(get_volume_state("new"), "importing");
+  EXPECT_THAT(get_failure("attach_volumes { names: 'new' gateway: 'gateway' }"),
+              HasSubstr("unfinished import"));
+  EXPECT_EQ(get_failure("change_import { action: CANCEL volume: 'new' }"), "");
+  EXPECT_THAT(get_failure("list_volumes { name: 'new' }"), HasSubstr("does not exist"));
+}
+
+TEST_F(ImportJobTest, ImportWaitsForTheCreationOfItsVolume) {
+  groups_.is_commit_paused = true;
+  start_request(format_creation());
+  world_.run_for(1s);
+  start_request(fmt::format("change_import {{ volume: 'new' {} }}", kStream));
+  world_.run_for(1s);
+  EXPECT_FALSE(reply_.has_value());
+  EXPECT_EQ(get_volume_state("new"), "creating");
+}
+
+TEST_F(ImportJobTest, DemotionCancelsBackupsAndHasNoLagUntilACurrentWorkerHasPolled) {
+  const uint64_t batch_id = start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+  demote_volume();
+  EXPECT_EQ(get_batch(batch_id).failed_count(), 1);
+  world_.run_for(2s);
+  EXPECT_TRUE(get_standby().is_lag_unknown());
+  worker_.finish_attempt(wait_for_attempt().first);
+  world_.run_for(100ms);
+  EXPECT_THAT(get_standby().last_error(), HasSubstr("upgrade the workers"));
+  EXPECT_TRUE(get_standby().is_overdue());
+
+  proto::JobResult result;
+  result.mutable_standby_report()->mutable_baseline()->add_lineages()->set_highest_epoch(7);
+  worker_.finish_attempt(wait_for_attempt().first, result);
+  world_.run_for(100ms);
+  EXPECT_FALSE(get_standby().is_lag_unknown());
+  restart_manager();
+  EXPECT_EQ(get_standby().baseline().lineages().at(0).highest_epoch(), 7);
+}
+
+TEST_F(ImportJobTest, StandbyImportStartsOnlyIfItFits) {
+  for (int index = 0; index < 3; ++index) {
+    hosts_[index].store.capacity_bytes = uint64_t{1} << 30;
+    kill_node(index);
+    start_node(index);
+  }
+  ASSERT_TRUE(wait_for_health("ok"));
+  demote_volume();
+  EXPECT_THAT(start_standby_import(uint64_t{1} << 30), HasSubstr("no space for an import"));
+  EXPECT_EQ(start_standby_import(uint64_t{1} << 29), "");
+}
+
+TEST_F(ImportJobTest, PromotionOnFullNodesKeepsTheImportUntilItsRevertHasEnded) {
+  demote_volume();
+  ASSERT_EQ(start_standby_import(/*data_bytes=*/0), "");
+  hosts_[0].store.is_full = true;
+  world_.run_for(1s);
+  ASSERT_EQ(get_failure("change_standbys { action: PROMOTE volumes: 'v0' }"), "");
+  world_.run_for(10s);
+  EXPECT_THAT(get_standby().last_error(), HasSubstr("no space to revert"));
+  ASSERT_EQ(get_failure("change_standbys { action: REMOVE volumes: 'v0' }"), "");
+  EXPECT_THAT(get_failure("attach_volumes { names: 'v0' gateway: 'gateway' }"),
+              HasSubstr("unfinished import"));
+  EXPECT_THAT(get_failure(fmt::format("change_import {{ volume: 'v0' {} }}", kStream)),
+              HasSubstr("is being reverted"));
+}
+
+TEST_F(JobTest, GroupSizeOfABackupOmitsTheVolumesThatJoinedAfterItsSnapshot) {
+  ASSERT_EQ(get_failure("set_consistency_group { names: 'v0' names: 'v1' consistency_group: 'g' }"),
+            "");
+  ASSERT_EQ(get_failure("create_snapshots { names { volume: 'v0' snapshot: 'c' } }"), "");
+  ASSERT_EQ(get_failure("set_consistency_group { names: 'v2' consistency_group: 'g' }"), "");
+  start_backups("snapshots { snapshot: 'c' }");
+  EXPECT_EQ(wait_for_attempt().second.backup().group_volume_count(), 2);
+}
+
 TEST_F(JobTest, UnreachableRepositoryEndsABatch) {
   const uint64_t batch_id = start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
   for (int index = 0; index < 10; ++index) {

@@ -228,7 +228,8 @@ void end_operations(proto::VolumeRecord& volume) {
   volume.clear_is_renewal_pending();
   volume.clear_consistency_group_change();
   volume.clear_revert();
-  if (!volume.import_state().is_started()) {
+  // The import that has created a volume is marked before it starts.
+  if (!volume.import_state().is_started() && !is_import_unfinished(volume)) {
     volume.clear_import_state();
   }
   // Another client may have begun to undo the import.

@@ -1,7 +1,9 @@
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "backup/stream_import.h"
+#include "control/standby_rules.h"
 #include "repository/layer_reader.h"
 #include "repository/read_ahead_source.h"
 #include "worker/attempt.h"
@@ -34,6 +36,19 @@ Result<std::vector<Layer>> read_layers(const Lineage& lineage, const ImportPlan&
   return layers;
 }
 
+// Reads only the packs' indexes.
+Result<uint64_t> count_data_bytes(repository::LayerReader reader, uint64_t block_count) {
+  uint64_t data_bytes = 0;
+  for (uint64_t next_block = 0;;) {
+    const Result<std::optional<Interval>> data = reader.find_data({next_block, block_count});
+    if (!data || !*data) {
+      return data.map([&](const auto&) { return data_bytes; });
+    }
+    data_bytes += ((*data)->end - (*data)->begin) * kBlockSize;
+    next_block = (*data)->end;
+  }
+}
+
 // Applies one backup to one member.
 class MemberUpdate {
  public:
@@ -64,9 +79,15 @@ class MemberUpdate {
     repository::LayerReader reader(
         *lineage, plan_.job_numbers.empty() ? target_.id.number : plan_.job_numbers.front(),
         *layers, {0, target_.snapshot.get_block_count()});
+    const Result<uint64_t> data_bytes =
+        count_data_bytes(reader, target_.snapshot.get_block_count());
+    if (!data_bytes) {
+      return tl::unexpected(data_bytes.error());
+    }
     const backup::ImportTarget destination{.volume = job_.standby().members(member_index_).volume(),
                                            .consistency_group = job_.standby().consistency_group(),
-                                           .discards_changes = true};
+                                           .discards_changes = true,
+                                           .data_bytes = *data_bytes};
     const auto source = [&](backup::RecordVisitor visitor) {
       repository::ReadAheadSource runs(reader);
       return visit_records(runs, visitor);
@@ -90,7 +111,9 @@ class MemberUpdate {
     proto::AdminRequest request;
     request.mutable_resize_volume()->set_name(name);
     request.mutable_resize_volume()->set_size_bytes(header_.size_bytes);
-    return backup::DirectClient(environment).send_request(request).map([](const auto&) {});
+    result = backup::DirectClient(environment).send_request(request).map([](const auto&) {});
+    // The abort of a first import deletes the volume.
+    return !result && result.error().code == ErrorCode::kNotFound ? Result<>() : result;
   }
 
   Result<> visit_records(repository::BlockSource& reader, backup::RecordVisitor visitor) {
@@ -129,16 +152,16 @@ class MemberUpdate {
 };
 
 Result<> apply_cut(Attempt& attempt, const backup::Environment& environment,
-                   const std::vector<Candidates>& candidates,
-                   const std::vector<BackupHeader>& cut) {
+                   const std::vector<Candidates>& candidates, const Cut& cut) {
   const proto::StandbyJob& job = attempt.get_job().standby();
   proto::Standby advanced;
   advanced.set_source_snapshot(cut.front().snapshot.name);
   advanced.set_source_epoch(cut.front().snapshot.epoch);
+  const std::string local_name = select_local_name(job, cut);
   Result<> result;
   for (int index = 0; result && index < job.volumes_size(); ++index) {
     const BackupHeader& target = cut[index];
-    const ImportPlan plan = plan_import(job.volumes(index), candidates[index], target);
+    const ImportPlan plan = plan_import(job.volumes(index), candidates[index], target, local_name);
     if (!plan.is_imported) {
       result = MemberUpdate(attempt, index, target, plan).apply_backup(environment);
     }
@@ -150,25 +173,37 @@ Result<> apply_cut(Attempt& attempt, const backup::Environment& environment,
   return result.map([&] { *attempt.result.mutable_advanced_standby() = std::move(advanced); });
 }
 
+// For a poll that has found nothing to import.
+Result<> check_source_exists(repository::ObjectStore& store, const proto::StandbyJob& job) {
+  const proto::Standby& standby = job.standby();
+  if (standby.cut_unix_seconds() == 0) {
+    return make_error(ErrorCode::kNotFound,
+                      "the repository has no backup of '{}' from another cluster", standby.name());
+  }
+  // That listing is too expensive for every poll.
+  return !is_at_demotion(standby) && (standby.is_overdue() || !job.requested_snapshot().empty())
+             ? check_lineages_continue(store, standby)
+             : Result<>();
+}
+
 }  // namespace
 
 Result<> run_standby_update(Attempt& attempt) {
   const proto::StandbyJob& job = attempt.get_job().standby();
-  std::vector<Candidates> candidates;
-  for (const proto::Standby::Member& member : job.standby().members()) {
-    Result<Candidates> backups = list_candidates(attempt.store, job, member);
-    if (!backups) {
-      return tl::unexpected(backups.error());
-    }
-    candidates.push_back(std::move(*backups));
+  const Result<std::vector<Candidates>> candidates =
+      list_candidates(attempt.store, job, *attempt.result.mutable_standby_report());
+  if (candidates && is_at_demotion(job.standby())) {
+    attempt.result.mutable_standby_report()->set_conflicting_snapshot(
+        find_conflicting_snapshot(job, *candidates));
   }
-  const std::vector<BackupHeader> cut = select_next_cut(job, candidates);
+  const Result<Cut> next_cut =
+      candidates.and_then([&](const auto& backups) { return select_next_cut(job, backups); });
+  if (!next_cut) {
+    return tl::unexpected(next_cut.error());
+  }
+  const Cut& cut = *next_cut;
   if (cut.empty()) {
-    return job.standby().cut_unix_seconds() != 0
-               ? Result<>()
-               : make_error(ErrorCode::kNotFound,
-                            "the repository has no backup of '{}' from another cluster",
-                            job.standby().name());
+    return check_source_exists(attempt.store, job);
   }
   if (const repository::SnapshotDescription& snapshot = cut.front().snapshot;
       !job.standby().consistency_group().empty() && snapshot.group_volume_count > cut.size()) {
@@ -178,7 +213,7 @@ Result<> run_standby_update(Attempt& attempt) {
         snapshot.group_volume_count, snapshot.name, cut.size());
   }
   return attempt.access_cluster([&](const backup::Environment& environment) {
-    return apply_cut(attempt, environment, candidates, cut);
+    return apply_cut(attempt, environment, *candidates, cut);
   });
 }
 

@@ -1,7 +1,14 @@
 #include "worker/standby_plan.h"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <ranges>
+#include <set>
 #include <utility>
+
+#include "control/standby_rules.h"
 
 namespace steadydisk::worker {
 namespace {
@@ -16,89 +23,287 @@ constexpr size_t kIdentitySuffixLength = 8;
 
 const LocalSnapshot* find_snapshot(const LocalVolume& volume, const std::string& identity) {
   const auto snapshot = std::ranges::find(volume.snapshots(), identity, &LocalSnapshot::identity);
-  return snapshot == volume.snapshots().end() ? nullptr : &*snapshot;
+  return identity.empty() || snapshot == volume.snapshots().end() ? nullptr : &*snapshot;
 }
 
-// Empty if a member lacks the cut of `first`, or has passed it.
-std::vector<BackupHeader> complete_cut(const proto::StandbyJob& job,
-                                       const std::vector<Candidates>& candidates,
-                                       const BackupHeader& first) {
-  const std::string& cut_identity = first.snapshot.cut_identity;
-  std::vector<BackupHeader> cut = {first};
+// The last backup of the highest epoch among those that match, or null.
+const BackupHeader* find_newest(const Candidates& backups, auto matches) {
+  const BackupHeader* newest = nullptr;
+  for (const BackupHeader& header : backups) {
+    if (matches(header.snapshot) &&
+        (newest == nullptr || header.snapshot.epoch >= newest->snapshot.epoch)) {
+      newest = &header;
+    }
+  }
+  return newest;
+}
+
+const BackupHeader* find_newest(const Candidates& backups) {
+  return find_newest(backups, [](const auto&) { return true; });
+}
+
+const BackupHeader* find_backup(const Candidates& backups, const std::string& identity) {
+  return find_newest(backups, [&](const auto& snapshot) { return snapshot.identity == identity; });
+}
+
+// True if a backup is related to a local snapshot, or if the operator has named it.
+bool is_related(const proto::StandbyJob& job, const std::vector<Candidates>& candidates,
+                bool accepts_requested_name) {
+  for (int index = 0; index < job.volumes_size(); ++index) {
+    for (const BackupHeader& header : candidates[index]) {
+      if (find_snapshot(job.volumes(index), header.snapshot.identity) != nullptr ||
+          find_snapshot(job.volumes(index), header.base_identity) != nullptr ||
+          (accepts_requested_name && header.snapshot.name == job.requested_snapshot())) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Empty if a member lacks the cut of `first`. One demotion of single volumes takes separate
+// snapshots of one name, which are consistent because the volumes are detached.
+Cut complete_cut(const std::vector<Candidates>& candidates, const BackupHeader& first) {
+  Cut cut = {first};
   while (cut.size() < candidates.size()) {
-    const Candidates& backups = candidates[cut.size()];
-    const auto match = std::find_if(backups.rbegin(), backups.rend(), [&](const auto& header) {
-      return !cut_identity.empty() && header.snapshot.cut_identity == cut_identity;
+    const BackupHeader* match = find_newest(candidates[cut.size()], [&](const auto& snapshot) {
+      return (!snapshot.cut_identity.empty() &&
+              snapshot.cut_identity == first.snapshot.cut_identity) ||
+             (is_demotion_snapshot(snapshot.name) && snapshot.name == first.snapshot.name);
     });
-    if (match == backups.rend()) {
+    if (match == nullptr) {
       return {};
     }
     cut.push_back(*match);
   }
-  const LocalSnapshot* local = find_snapshot(job.volumes(0), first.snapshot.identity);
-  // Only clocks relate the snapshot of a demotion to those of the other cluster.
-  const proto::Standby& standby = job.standby();
-  const bool is_outdated =
-      standby.source_epoch() != 0
-          ? first.snapshot.epoch <= standby.source_epoch()
-          : std::cmp_less(first.snapshot.created_unix_seconds, standby.cut_unix_seconds());
-  if (is_outdated || (local != nullptr && !local->is_after_cut())) {
-    return {};
-  }
   return cut;
 }
 
-bool is_being_imported(const proto::StandbyJob& job, const std::vector<BackupHeader>& cut) {
-  return std::ranges::any_of(cut, [&](const BackupHeader& header) {
-    return std::ranges::count(job.volumes(), header.snapshot.identity,
-                              &LocalVolume::import_identity) > 0;
+uint64_t get_baseline_epoch(const proto::Standby& standby, const Candidates& backups) {
+  if (!standby.has_baseline()) {
+    return find_newest(backups)->snapshot.epoch;
+  }
+  const auto& lineages = standby.baseline().lineages();
+  const auto lineage = std::ranges::find(lineages, backups.front().id.lineage,
+                                         &proto::Standby::Baseline::Lineage::name);
+  return lineage == lineages.end() ? 0 : lineage->highest_epoch();
+}
+
+// The backups of the first member that are known not to precede the standby's cut. Any other common
+// snapshot than the demotion's proves nothing: the stale backups of a failed site follow one too.
+Candidates list_successors(const proto::StandbyJob& job, Candidates backups) {
+  const proto::Standby& standby = job.standby();
+  const bool is_demoted = is_at_demotion(standby) && !backups.empty();
+  const BackupHeader* demotion =
+      is_demoted ? find_backup(backups, standby.members(0).identity()) : nullptr;
+  const bool uses_baseline = is_demoted && demotion == nullptr;
+  uint64_t min_epoch = standby.source_epoch() == 0 ? 0 : standby.source_epoch() + 1;
+  if (is_demoted) {
+    min_epoch = uses_baseline ? get_baseline_epoch(standby, backups) + 1 : demotion->snapshot.epoch;
+  }
+  std::erase_if(backups, [&](const BackupHeader& header) {
+    const LocalSnapshot* local = find_snapshot(job.volumes(0), header.snapshot.identity);
+    const bool is_demotion =
+        is_demoted && header.snapshot.identity == standby.members(0).identity();
+    return header.snapshot.epoch < min_epoch ||
+           (uses_baseline && is_demotion_snapshot(header.snapshot.name)) ||
+           (local != nullptr && !local->is_after_cut() && !is_demotion);
   });
+  return backups;
+}
+
+bool is_partly_imported(const proto::StandbyJob& job, const Cut& cut) {
+  for (size_t index = 0; index < cut.size(); ++index) {
+    const LocalVolume& volume = job.volumes(static_cast<int>(index));
+    const LocalSnapshot* local = find_snapshot(volume, cut[index].snapshot.identity);
+    if (volume.import_identity() == cut[index].snapshot.identity ||
+        (local != nullptr && local->is_after_cut() && !local->is_expired())) {
+      return true;
+    }
+  }
+  return false;
+}
+
+tl::unexpected<Error> make_incomplete_cut_error(const BackupHeader& header) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "it cannot import '{}@{}', because the repository has no backup of every "
+                    "other volume of the consistency group from the same snapshot",
+                    header.snapshot.volume, header.snapshot.name);
+}
+
+// The newest backup of the first member that lacks it, or null.
+const BackupHeader* find_unimported_backup(const proto::StandbyJob& job,
+                                           const std::vector<Candidates>& candidates) {
+  for (int index = 0; index < job.volumes_size(); ++index) {
+    if (const BackupHeader* newest = find_newest(candidates[index]);
+        newest != nullptr &&
+        find_snapshot(job.volumes(index), newest->snapshot.identity) == nullptr) {
+      return newest;
+    }
+  }
+  return nullptr;
+}
+
+// For a standby without a next cut.
+Result<> check_nothing_is_ignored(const proto::StandbyJob& job,
+                                  const std::vector<Candidates>& candidates,
+                                  const Candidates& successors) {
+  const proto::Standby& standby = job.standby();
+  if (standby.source_epoch() != 0) {
+    // The members of a group share their epochs.
+    std::vector<const BackupHeader*> newer_backups;
+    for (const Candidates& backups : candidates) {
+      if (const BackupHeader* newest = find_newest(backups);
+          newest != nullptr && newest->snapshot.epoch > standby.source_epoch()) {
+        newer_backups.push_back(newest);
+      }
+    }
+    // A backup of some members between those of their group is no fault.
+    const bool is_blocked = candidates.size() > 1 && !newer_backups.empty() &&
+                            (standby.is_overdue() || newer_backups.size() == candidates.size());
+    return is_blocked ? make_incomplete_cut_error(*newer_backups.front()) : Result<>();
+  }
+  if (const BackupHeader* newest = find_newest(successors)) {
+    return make_incomplete_cut_error(*newest);
+  }
+  if (const BackupHeader* newest = find_unimported_backup(job, candidates);
+      newest != nullptr && is_at_demotion(standby)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the source's backup '{0}@{1}' may be newer or older than the demoted "
+                      "contents, so the standby waits for the next backup; if it is newer, run "
+                      "`standby demote --from {1}` or `standby promote --at {1}`",
+                      newest->snapshot.volume, newest->snapshot.name);
+  }
+  return {};
 }
 
 }  // namespace
 
-std::vector<BackupHeader> select_next_cut(const proto::StandbyJob& job,
-                                          const std::vector<Candidates>& candidates) {
-  std::vector<BackupHeader> best_cut;
+Result<std::vector<Candidates>> select_source(const proto::StandbyJob& job, SourceListing listing) {
+  const proto::Standby& standby = job.standby();
+  auto& clusters = listing.clusters;
+  const std::string names = fmt::format("{}", fmt::join(clusters | std::views::keys, " and "));
+  const size_t cluster_count = clusters.size();
+  // Only a cluster that has imported this volume's backups can have taken over from it.
+  if (standby.source_cluster().empty() && is_at_demotion(standby) && listing.has_own_backups) {
+    std::erase_if(clusters, [&](const auto& entry) {
+      return !is_related(job, entry.second, /*accepts_requested_name=*/cluster_count == 1);
+    });
+  }
+  if (clusters.size() == 1) {
+    return std::move(clusters.begin()->second);
+  }
+  if (cluster_count == 0) {
+    return std::vector<Candidates>(job.volumes_size());
+  }
+  if (cluster_count == 1) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the backups of '{0}' from cluster {1} share no snapshot with this site; if "
+                      "that cluster is the source, run `standby demote` again with "
+                      "--source-cluster {1}",
+                      standby.name(), names);
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the clusters {} each have backups of '{}'; the standby needs --source-cluster",
+                    names, standby.name());
+}
+
+proto::Standby::Baseline make_baseline(const SourceListing& listing) {
+  proto::Standby::Baseline baseline;
+  for (const auto& [cluster, candidates] : listing.clusters) {
+    if (const BackupHeader* newest = find_newest(candidates.front())) {
+      proto::Standby::Baseline::Lineage& lineage = *baseline.add_lineages();
+      lineage.set_name(newest->id.lineage);
+      lineage.set_highest_epoch(newest->snapshot.epoch);
+    }
+  }
+  return baseline;
+}
+
+Result<Cut> select_next_cut(const proto::StandbyJob& job,
+                            const std::vector<Candidates>& candidates) {
+  if (const std::string& name = job.requested_snapshot(); !name.empty()) {
+    const BackupHeader* requested = find_newest(candidates.front(), [&](const auto& snapshot) {
+      return snapshot.name == name && snapshot.epoch > job.standby().source_epoch();
+    });
+    if (requested != nullptr) {
+      Cut cut = complete_cut(candidates, *requested);
+      return cut.empty() ? make_incomplete_cut_error(*requested) : Result<Cut>(std::move(cut));
+    }
+    if (has_cut_name(job.standby(), name)) {
+      return Cut();
+    }
+  }
+  const Candidates successors = list_successors(job, candidates.front());
+  Cut best_cut;
   std::pair<bool, uint64_t> best_rank;
-  for (const BackupHeader& first : candidates.front()) {
-    std::vector<BackupHeader> cut = complete_cut(job, candidates, first);
-    const std::pair rank(is_being_imported(job, cut), first.snapshot.epoch);
+  for (const BackupHeader& first : successors) {
+    Cut cut = complete_cut(candidates, first);
+    const std::pair rank(!job.ignores_partial_cut() && is_partly_imported(job, cut),
+                         first.snapshot.epoch);
     if (!cut.empty() && rank >= best_rank) {
       best_cut = std::move(cut);
       best_rank = rank;
     }
   }
-  return best_cut;
+  if (!best_cut.empty()) {
+    return best_cut;
+  }
+  return check_nothing_is_ignored(job, candidates, successors).map([] { return Cut(); });
+}
+
+std::string find_conflicting_snapshot(const proto::StandbyJob& job,
+                                      const std::vector<Candidates>& candidates) {
+  const BackupHeader* unimported = find_unimported_backup(job, candidates);
+  if (unimported == nullptr) {
+    return "";
+  }
+  std::set<std::string> common_cuts;
+  for (int index = 0; index < job.volumes_size(); ++index) {
+    const LocalVolume& volume = job.volumes(index);
+    const BackupHeader* common = find_newest(candidates[index], [&](const auto& snapshot) {
+      return find_snapshot(volume, snapshot.identity) != nullptr;
+    });
+    if (common == nullptr || !find_snapshot(volume, common->snapshot.identity)->is_imported()) {
+      return unimported->snapshot.name;
+    }
+    common_cuts.insert(common->snapshot.cut_identity);
+  }
+  return common_cuts.size() == 1 ? "" : unimported->snapshot.name;
+}
+
+std::string select_local_name(const proto::StandbyJob& job, const Cut& cut) {
+  const repository::SnapshotDescription& first = cut.front().snapshot;
+  const std::string& suffix = first.cut_identity.empty() ? first.identity : first.cut_identity;
+  std::string other_name =
+      first.name.substr(0, kMaxRenamedPrefixLength) + "-" + suffix.substr(0, kIdentitySuffixLength);
+  for (size_t index = 0; index < cut.size(); ++index) {
+    for (const LocalSnapshot& local : job.volumes(static_cast<int>(index)).snapshots()) {
+      const bool is_imported = local.identity() == cut[index].snapshot.identity;
+      if (local.name() == (is_imported ? other_name : first.name)) {
+        return other_name;
+      }
+    }
+  }
+  return first.name;
 }
 
 ImportPlan plan_import(const LocalVolume& volume, const Candidates& candidates,
-                       const BackupHeader& target) {
-  const std::string& identity = target.snapshot.identity;
-  if (const LocalSnapshot* imported = find_snapshot(volume, identity)) {
+                       const BackupHeader& target, const std::string& local_name) {
+  if (const LocalSnapshot* imported = find_snapshot(volume, target.snapshot.identity)) {
     return {.snapshot = imported->name(), .is_imported = true};
   }
-  ImportPlan plan{.snapshot = target.snapshot.name};
-  if (std::ranges::count(volume.snapshots(), plan.snapshot, &LocalSnapshot::name) > 0) {
-    // The members of a group get the same name.
-    const std::string& cut =
-        target.snapshot.cut_identity.empty() ? identity : target.snapshot.cut_identity;
-    plan.snapshot = plan.snapshot.substr(0, kMaxRenamedPrefixLength) + "-" +
-                    cut.substr(0, kIdentitySuffixLength);
-  }
+  ImportPlan plan{.snapshot = local_name};
   const BackupHeader* increment = &target;
   while (increment != nullptr && plan.job_numbers.size() < repository::kMaxLayerCount) {
     plan.job_numbers.insert(plan.job_numbers.begin(), increment->id.number);
-    const std::string& base_identity = increment->base_identity;
-    if (const LocalSnapshot* base = find_snapshot(volume, base_identity);
-        base != nullptr && !base_identity.empty() && !base->is_expired()) {
+    if (const LocalSnapshot* base = find_snapshot(volume, increment->base_identity);
+        base != nullptr && !base->is_expired()) {
       plan.base = *base;
       return plan;
     }
-    const auto previous = std::ranges::find_if(candidates, [&](const BackupHeader& header) {
-      return header.snapshot.identity == base_identity && !header.base_identity.empty();
-    });
-    increment = previous == candidates.end() ? nullptr : &*previous;
+    // A later full backup of a snapshot replaces its increment, which may be damaged.
+    increment = find_backup(candidates, increment->base_identity);
   }
   plan.job_numbers.clear();
   if (!volume.snapshots().empty()) {

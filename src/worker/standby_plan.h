@@ -1,22 +1,46 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "control/jobs.pb.h"
 #include "repository/format/manifest.h"
 
-// Decides what a standby imports next, without I/O.
+// Decides what a standby imports next, without I/O. A standby follows one lineage for each member,
+// in the order of its epochs. No decision depends on a clock.
 namespace steadydisk::worker {
 
 // The usable backups of one lineage that a member has not passed, by ascending job number.
 using Candidates = std::vector<repository::BackupHeader>;
+// One backup for each member.
+using Cut = std::vector<repository::BackupHeader>;
 
-// `candidates` has an element for each member, and so has the result, which is one cut. It is empty
-// unless a cut is newer than the standby's. A cut whose import is unfinished has precedence.
-std::vector<repository::BackupHeader> select_next_cut(const proto::StandbyJob& job,
-                                                      const std::vector<Candidates>& candidates);
+// What the repository has for a standby that follows no lineage yet.
+struct SourceListing {
+  std::map<std::string, std::vector<Candidates>> clusters;  // The other clusters', by member.
+  bool has_own_backups = false;
+};
+
+// By member. Fails if the source is ambiguous, or may be unrelated to a demoted volume.
+Result<std::vector<Candidates>> select_source(const proto::StandbyJob& job, SourceListing listing);
+proto::Standby::Baseline make_baseline(const SourceListing& listing);
+
+// `candidates` has an element for each member. The result is empty if the standby is current, and
+// an error if the source has backups that may be newer, but that the standby cannot import.
+// The requested snapshot has precedence, and then a cut that is partly imported.
+Result<Cut> select_next_cut(const proto::StandbyJob& job,
+                            const std::vector<Candidates>& candidates);
+
+// For a standby at its demotion: the source's newest snapshot, unless the standby has it, or the
+// last common cut shows that this site has taken over from the source. Otherwise empty.
+std::string find_conflicting_snapshot(const proto::StandbyJob& job,
+                                      const std::vector<Candidates>& candidates);
+
+// The name under which every member imports `cut`.
+std::string select_local_name(const proto::StandbyJob& job, const Cut& cut);
 
 struct ImportPlan {
   std::string snapshot;  // A local name that is unused, unless `is_imported`.
@@ -27,6 +51,6 @@ struct ImportPlan {
 };
 
 ImportPlan plan_import(const proto::StandbyJob::LocalVolume& volume, const Candidates& candidates,
-                       const repository::BackupHeader& target);
+                       const repository::BackupHeader& target, const std::string& local_name);
 
 }  // namespace steadydisk::worker

@@ -1,10 +1,14 @@
 #include "worker/standby_source.h"
 
-#include <set>
+#include <absl/strings/numbers.h>
+
+#include <cstdint>
+#include <map>
 #include <string>
 #include <utility>
 
 #include "control/job_description.h"
+#include "control/standby_rules.h"
 #include "repository/backup_reader.h"
 
 namespace steadydisk::worker {
@@ -33,52 +37,104 @@ Result<Candidates> read_headers(const Lineage& lineage, uint64_t applied_job_num
   return newest_status.map([&] { return std::move(candidates); });
 }
 
-// A cluster that has reused the name has several lineages, of which only the newest continues.
-Result<Candidates> select_lineage(const std::vector<Lineage>& lineages,
-                                  const proto::StandbyJob& job, const std::string& volume) {
-  const std::string& source = job.standby().source_cluster();
-  std::set<std::string> clusters;
-  Candidates newest;
-  for (const Lineage& lineage : lineages) {
-    const std::string cluster = get_lineage_cluster(lineage.get_name());
-    if (cluster == job.own_cluster() || (!source.empty() && cluster != source)) {
-      continue;
+uint64_t get_volume_id(const std::string& lineage) {
+  uint64_t id = 0;
+  return absl::SimpleHexAtoi(lineage.substr(lineage.rfind('-') + 1), &id) ? id : 0;
+}
+
+// By cluster. One that has reused the name has several lineages, and only the newest continues.
+Result<std::map<std::string, Lineage>> load_newest_lineages(repository::ObjectStore& store,
+                                                            const std::string& volume) {
+  return Lineage::load_lineages(store, make_lineage_prefix(volume))
+      .map([](std::vector<Lineage> lineages) {
+        std::map<std::string, Lineage> newest_lineages;
+        for (Lineage& lineage : lineages) {
+          const std::string cluster = get_lineage_cluster(lineage.get_name());
+          const auto newest = newest_lineages.find(cluster);
+          if (newest == newest_lineages.end() ||
+              get_volume_id(lineage.get_name()) > get_volume_id(newest->second.get_name())) {
+            newest_lineages.insert_or_assign(cluster, std::move(lineage));
+          }
+        }
+        return newest_lineages;
+      });
+}
+
+Result<SourceListing> list_sources(repository::ObjectStore& store, const proto::StandbyJob& job) {
+  const proto::Standby& standby = job.standby();
+  SourceListing listing;
+  for (int index = 0; index < standby.members_size(); ++index) {
+    const std::string& volume = standby.members(index).volume();
+    const auto lineages = load_newest_lineages(store, volume);
+    if (!lineages) {
+      return tl::unexpected(lineages.error());
     }
-    Result<Candidates> candidates = read_headers(lineage, /*applied_job_number=*/0);
-    if (!candidates) {
-      return candidates;
-    }
-    if (candidates->empty() || candidates->back().snapshot.volume != volume) {
-      continue;
-    }
-    clusters.insert(cluster);
-    if (newest.empty() || candidates->back().snapshot.created_unix_seconds >=
-                              newest.back().snapshot.created_unix_seconds) {
-      newest = std::move(*candidates);
+    for (const auto& [cluster, lineage] : *lineages) {
+      listing.has_own_backups |= cluster == job.own_cluster();
+      if (cluster == job.own_cluster() ||
+          (!standby.source_cluster().empty() && cluster != standby.source_cluster())) {
+        continue;
+      }
+      Result<Candidates> backups = read_headers(lineage, /*applied_job_number=*/0);
+      if (!backups) {
+        return tl::unexpected(backups.error());
+      }
+      if (!backups->empty() && backups->back().snapshot.volume == volume) {
+        listing.clusters.try_emplace(cluster, standby.members_size()).first->second[index] =
+            std::move(*backups);
+      }
     }
   }
-  if (clusters.size() > 1) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "the clusters {} each have backups of '{}'; the standby needs --source-cluster",
-        fmt::join(clusters, " and "), volume);
-  }
-  return newest;
+  return listing;
 }
 
 }  // namespace
 
-Result<Candidates> list_candidates(repository::ObjectStore& store, const proto::StandbyJob& job,
-                                   const proto::Standby::Member& member) {
-  if (member.backup_id().empty()) {
-    return Lineage::load_lineages(store, make_lineage_prefix(member.volume()))
-        .and_then(
-            [&](const auto& lineages) { return select_lineage(lineages, job, member.volume()); });
+Result<std::vector<Candidates>> list_candidates(repository::ObjectStore& store,
+                                                const proto::StandbyJob& job,
+                                                proto::StandbyReport& report) {
+  const proto::Standby& standby = job.standby();
+  if (standby.members(0).backup_id().empty()) {
+    return list_sources(store, job).and_then([&](SourceListing listing) {
+      if (is_at_demotion(standby) && !standby.has_baseline()) {
+        *report.mutable_baseline() = make_baseline(listing);
+      }
+      return select_source(job, std::move(listing));
+    });
   }
-  const std::pair<std::string, uint64_t> applied = split_backup_id(member.backup_id());
-  return Lineage::load_lineage(store, applied.first).and_then([&](const Lineage& lineage) {
-    return read_headers(lineage, applied.second);
-  });
+  std::vector<Candidates> candidates;
+  for (const proto::Standby::Member& member : standby.members()) {
+    const std::pair<std::string, uint64_t> applied = split_backup_id(member.backup_id());
+    Result<Candidates> backups =
+        Lineage::load_lineage(store, applied.first).and_then([&](const Lineage& lineage) {
+          return read_headers(lineage, applied.second);
+        });
+    if (!backups) {
+      return tl::unexpected(backups.error());
+    }
+    candidates.push_back(std::move(*backups));
+  }
+  return candidates;
+}
+
+Result<> check_lineages_continue(repository::ObjectStore& store, const proto::Standby& standby) {
+  for (const proto::Standby::Member& member : standby.members()) {
+    const std::string followed = split_backup_id(member.backup_id()).first;
+    const auto lineages = load_newest_lineages(store, member.volume());
+    if (!lineages) {
+      return tl::unexpected(lineages.error());
+    }
+    if (const auto newest = lineages->find(get_lineage_cluster(followed));
+        newest != lineages->end() &&
+        get_volume_id(newest->second.get_name()) > get_volume_id(followed)) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "the source has replaced volume '{}' with a new one of that name; to follow "
+          "it, promote the standby, and demote it with --from SNAPSHOT",
+          member.volume());
+    }
+  }
+  return {};
 }
 
 }  // namespace steadydisk::worker

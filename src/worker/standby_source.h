@@ -1,13 +1,20 @@
 #pragma once
 
+#include <vector>
+
 #include "repository/objects/object_store.h"
 #include "worker/standby_plan.h"
 
+// These functions block.
 namespace steadydisk::worker {
 
-// Until a member has applied a backup, this selects the other cluster's lineage of its name. It
-// fails with kCorruption if the newest backup is damaged. Blocks.
-Result<Candidates> list_candidates(repository::ObjectStore& store, const proto::StandbyJob& job,
-                                   const proto::Standby::Member& member);
+// By member. Until the standby has applied a backup, this selects the source's lineages. It fails
+// with kCorruption if the newest backup is damaged. `report` can get a baseline despite a failure.
+Result<std::vector<Candidates>> list_candidates(repository::ObjectStore& store,
+                                                const proto::StandbyJob& job,
+                                                proto::StandbyReport& report);
+
+// Fails if the source has backed up a newer volume under the name of a member.
+Result<> check_lineages_continue(repository::ObjectStore& store, const proto::Standby& standby);
 
 }  // namespace steadydisk::worker

@@ -4,8 +4,9 @@ import os
 import random
 import re
 import shutil
+import time
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator
 
 import pytest
 
@@ -234,6 +235,98 @@ def test_group_keeps_its_cut_until_every_member_has_the_next(sites):
     b.run_command("volume", "attach", *volumes, "--gateway", "gateway-0")
     for volume in volumes:
         b.assert_contents(volume, b"a" * MIB)
+
+
+def back_up_marker(cluster: Cluster, volume: str, snapshot: str, marker: bytes) -> None:
+    cluster.write_export(volume, marker * MIB)
+    cluster.run_command("snapshot", "create", f"{volume}@{snapshot}")
+    cluster.run_command("backup", "create", f"{volume}@{snapshot}", *OFFSITE)
+
+
+def promote_and_attach(cluster: Cluster, volume: str, *options: str) -> None:
+    cluster.run_command("standby", "promote", volume, *options)
+    cluster.run_command("volume", "attach", volume, "--gateway", "gateway-0", "--forget-clients")
+
+
+def demote_volume(cluster: Cluster, volume: str, *options: str) -> dict[str, Any]:
+    cluster.run_command("volume", "detach", volume, "--force")
+    return dict(cluster.query_json("standby", "demote", volume, *OFFSITE, *options)[0])
+
+
+def test_demoted_volume_reports_an_earlier_backup_and_imports_it_on_request(sites: Sites) -> None:
+    a, b = sites.a, sites.b
+    a.create_attached_volume("returned", MIB)
+    back_up_marker(a, "returned", "common", b"a")
+    sites.create_standby("returned")
+    promote_and_attach(b, "returned")
+    back_up_marker(b, "returned", "newer", b"b")
+
+    standby = demote_volume(a, "returned")
+    assert "--source-cluster" in standby["last_error"]
+    cluster_id = standby["last_error"].split()[-1]
+    standby = demote_volume(a, "returned", "--source-cluster", cluster_id)
+    assert "'returned@newer' may be newer" in standby["last_error"]
+    assert (standby["lag_seconds"], standby["is_overdue"]) == (None, True)
+    assert_failure(a.run_command("standby", "promote", "returned", check=False), "--at newer")
+    assert demote_volume(a, "returned", "--from", "newer")["snapshot"] == "newer"
+    promote_and_attach(a, "returned")
+    a.assert_contents("returned", b"b" * MIB)
+
+
+def test_demotion_is_called_off_under_a_name_that_no_other_site_has(sites: Sites) -> None:
+    suffixes = set()
+    for cluster in (sites.a, sites.b):
+        cluster.run_command("volume", "create", "undone", "--size", MIB)
+        snapshot = demote_volume(cluster, "undone")["snapshot"]
+        promote_and_attach(cluster, "undone", "--at", snapshot)
+        suffixes.add(re.sub(r"^demoted-\d{8}-\d{6}", "", snapshot))
+    assert len(suffixes) == 2
+
+
+def test_promotion_at_a_reused_name_imports_its_newest_snapshot(sites: Sites) -> None:
+    sites.a.create_attached_volume("reused", MIB)
+    back_up_marker(sites.a, "reused", "final", b"1")
+    sites.b.run_command("standby", "create", "reused", *OFFSITE, "--max-lag", "1h")
+    sites.a.run_command("snapshot", "delete", "reused@final", "--force")
+    back_up_marker(sites.a, "reused", "final", b"2")
+    back_up_marker(sites.a, "reused", "later", b"3")
+    promote_and_attach(sites.b, "reused", "--at", "final")
+    sites.b.assert_contents("reused", b"2" * MIB)
+
+
+def test_standby_follows_the_newest_volume_of_a_name_and_reports_its_successor(
+        sites: Sites) -> None:
+    a = sites.a
+
+    def replace_volume(*snapshots: str) -> None:
+        a.run_command("volume", "detach", "replaced", "--force")
+        a.run_command("snapshot", "delete", *(f"replaced@{name}" for name in snapshots))
+        a.run_command("volume", "delete", "replaced")
+        a.run_command("backup", "restore", "replaced@intact", "replaced", *OFFSITE)
+        a.run_command("backup", "create", "replaced@intact", *OFFSITE)
+
+    a.create_attached_volume("replaced", MIB)
+    back_up_marker(a, "replaced", "intact", b"1")
+    time.sleep(1)  # A snapshot's time has whole seconds.
+    back_up_marker(a, "replaced", "discarded", b"2")
+    replace_volume("intact", "discarded")
+    sites.create_standby("replaced")
+    assert sites.get_standby("replaced")["snapshot"] == "intact"
+    replace_volume("intact")
+    wait_until(lambda: "has replaced" in (sites.get_standby("replaced")["last_error"] or ""),
+               "the standby reports the new volume")
+
+
+def test_demoted_volume_with_another_key_names_the_remedy(
+        make_cluster: Callable[[str], Cluster], tmp_path: Path) -> None:
+    sites = Sites(tmp_path, make_cluster("a"), make_cluster("b"), is_encrypted=True)
+    sites.exchange_key_files()
+    for cluster in (sites.a, sites.b):
+        cluster.create_attached_volume("db", MIB)
+    demote_volume(sites.a, "db", "--max-lag", "2s")
+    back_up_marker(sites.b, "db", "next", b"b")
+    wait_until(lambda: "different keys" in sites.a.run_command("standby", "status").stdout,
+               "the standby reports the keys")
 
 
 def test_catalog_restore_does_not_overwrite_a_promoted_volume(sites):

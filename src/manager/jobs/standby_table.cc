@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/standby_rules.h"
+
 namespace steadydisk {
 
 void StandbyTable::load_records(const std::vector<proto::Standby>& records) {
@@ -29,9 +31,34 @@ proto::Standby StandbyTable::describe_standby(const StandbyEntry& entry) const {
             "promoted after that catalog's backup, and otherwise `steadydisk standby resume`");
   const int64_t start_time =
       standby.cut_unix_seconds() != 0 ? standby.cut_unix_seconds() : standby.created_unix_seconds();
+  standby.set_is_lag_unknown(is_at_demotion(standby) && !entry.has_poll_succeeded);
   standby.set_is_overdue(context_.get_unix_seconds() - start_time >
-                         static_cast<int64_t>(standby.max_lag_seconds()));
+                             static_cast<int64_t>(standby.max_lag_seconds()) ||
+                         (standby.is_lag_unknown() && !entry.last_error.empty()));
+  // The source can reuse a name, except that of a demotion or one that only this site has.
+  const std::string requested = get_requested_snapshot(entry);
+  const bool needs_poll =
+      requested == standby.source_snapshot() && !is_demotion_snapshot(requested);
+  standby.set_is_request_pending(!requested.empty() &&
+                                 (!has_cut_name(standby, requested) ||
+                                  standby.state() == proto::Standby::DEMOTING ||
+                                  (needs_poll && standby.state() == proto::Standby::FOLLOWING &&
+                                   entry.request.confirmed_number != entry.request.number)));
+  for (proto::Standby::Member& member : *standby.mutable_members()) {
+    if (const proto::SnapshotRecord* snapshot = find_cut_snapshot(member)) {
+      member.set_snapshot_epoch(snapshot->epoch());
+    }
+  }
   return standby;
+}
+
+std::string StandbyTable::get_requested_snapshot(const StandbyEntry& entry) const {
+  return context_.get_time() < entry.request.expiry_time ? entry.request.snapshot : "";
+}
+
+bool StandbyTable::is_being_promoted(const std::string& volume_name) const {
+  const StandbyEntry* entry = find_by_volume(volume_name);
+  return entry != nullptr && entry->record.state() == proto::Standby::PROMOTING;
 }
 
 void StandbyTable::insert_standby(const proto::Standby& record) {

@@ -1,20 +1,33 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "manager/server/leader_context.h"
 
 namespace steadydisk {
 
+// A ChangeStandbys.requested_snapshot. It ends when its commands stop repeating it.
+struct SnapshotRequest {
+  std::string snapshot;
+  std::set<uint64_t> requester_ids;
+  Instant expiry_time;
+  uint64_t number = 0;            // Rises with each new requester.
+  uint64_t confirmed_number = 0;  // At the start of the last poll that has ended at the snapshot.
+};
+
 struct StandbyEntry {
   proto::Standby record;
+  SnapshotRequest request;
   // The remaining fields are StandbyDriver's.
   std::string last_error;
   uint32_t failure_count = 0;
   Instant next_step_time;
   uint64_t job_id = 0;
   bool is_step_running = false;
+  bool has_poll_succeeded = false;   // The latest.
+  bool ignores_partial_cut = false;  // As in StandbyJob.
   bool has_revert_started = false;
   Lifetime lifetime;  // Of the running step.
 };
@@ -32,6 +45,9 @@ class StandbyTable {
   StandbyEntry* find_by_consistency_group(const std::string& name) const;
   // With the fields of a listing.
   proto::Standby describe_standby(const StandbyEntry& entry) const;
+  // Empty if there is none.
+  std::string get_requested_snapshot(const StandbyEntry& entry) const;
+  bool is_being_promoted(const std::string& volume_name) const;
 
   void add_standby(const proto::Standby& record);
   void save_standby(const StandbyEntry& entry) const;

@@ -1,7 +1,10 @@
 #include "manager/tasks/backup_requests.h"
 
+#include <map>
+
 #include "catalog/catalog_mark.h"
 #include "control/volume_access.pb.h"
+#include "manager/jobs/job_context.h"
 #include "manager/registry/assignment_stream.h"
 #include "manager/registry/node_registry.h"
 #include "manager/state/names.h"
@@ -9,6 +12,7 @@
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/snapshot_protection.h"
+#include "manager/tasks/snapshot_space.h"
 #include "manager/tasks/volume_tasks.h"
 
 namespace steadydisk {
@@ -131,15 +135,7 @@ Result<> check_import_target(const VolumeState& volume, const proto::ChangeImpor
                       request.size_bytes(), record.name(), record.size_bytes(),
                       record.size_bytes() < request.size_bytes() ? "; resize it first" : "");
   }
-  if (request.identity().empty() || request.identity().size() > kMaxIdentityLength) {
-    return make_error(ErrorCode::kInvalidArgument, "the stream's identity has length={}",
-                      request.identity().size());
-  }
-  if (request.cut_identity().size() > kMaxIdentityLength) {
-    return make_error(ErrorCode::kInvalidArgument, "the stream's cut_identity has length={}",
-                      request.cut_identity().size());
-  }
-  return validate_name("snapshot", request.snapshot());
+  return {};
 }
 
 Result<> begin_import(VolumeState& volume, const proto::ChangeImport& request) {
@@ -152,13 +148,10 @@ Result<> begin_import(VolumeState& volume, const proto::ChangeImport& request) {
     return check_volume_is_idle(volume)
         .and_then([&] { return check_copy_finished(volume); })
         .and_then([&] { return check_import_target(volume, request); })
-        .map([&] {
-          proto::ImportState& import_state = *volume.record.mutable_import_state();
-          import_state.set_snapshot(request.snapshot());
-          import_state.set_identity(request.identity());
-          import_state.set_created_unix_seconds(request.created_unix_seconds());
-          import_state.set_cut_identity(request.cut_identity());
+        .and_then([&] { return make_import_state(request); })
+        .map([&](proto::ImportState import_state) {
           import_state.set_base_snapshot(base_name);
+          *volume.record.mutable_import_state() = std::move(import_state);
         });
   });
 }
@@ -183,6 +176,12 @@ Result<> apply_import_action(ClusterState& state, VolumeState& volume,
       request_fence(state, volume);
     }
   };
+  // A promotion's revert has replaced the import, and needs its grant.
+  if (record.has_revert() && record.has_import_state()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' is being reverted to snapshot '{}'; try again after that",
+                      record.name(), record.revert().name());
+  }
   switch (request.action()) {
     case proto::ChangeImport::BEGIN:
       return begin_import(volume, request).map(issue_grant);
@@ -194,6 +193,7 @@ Result<> apply_import_action(ClusterState& state, VolumeState& volume,
     case proto::ChangeImport::START_WRITES:
       return check_import_grant(volume, request.grant()).map([&] {
         record.mutable_import_state()->set_is_started(true);
+        record.mutable_import_state()->set_data_bytes(request.data_bytes());
         record_offset();
         set_import_mark(state, volume, /*is_unfinished=*/true);
       });
@@ -211,6 +211,35 @@ Result<> apply_import_action(ClusterState& state, VolumeState& volume,
   }
 }
 
+uint64_t estimate_unwritten_bytes(const proto::VolumeRecord& record) {
+  const proto::ImportState& import_state = record.import_state();
+  return std::min(
+      import_state.data_bytes(),
+      record.size_bytes() - std::min(import_state.applied_offset(), record.size_bytes()));
+}
+
+// A standby's import begins only if it fits, and pauses if other writers then take its space.
+Result<> check_standby_space(const AdminContext& context, const VolumeState& volume,
+                             const proto::ChangeImport& request) {
+  const bool is_beginning = request.data_bytes() != 0;
+  if ((!is_beginning && request.action() != proto::ChangeImport::RECORD_PROGRESS) ||
+      context.jobs->standbys.find_by_volume(volume.record.name()) == nullptr) {
+    return {};
+  }
+  std::map<VolumeId, uint64_t> import_bytes;
+  if (is_beginning) {
+    for (const auto& [attempt_id, entry] : context.jobs->queue.get_attempts()) {
+      for (const auto& member : entry->record.job().standby().standby().members()) {
+        if (const VolumeState* other = context.state.find_volume(member.volume())) {
+          import_bytes[other->record.id()] = estimate_unwritten_bytes(other->record);
+        }
+      }
+    }
+    import_bytes[volume.record.id()] = std::min(request.data_bytes(), volume.record.size_bytes());
+  }
+  return check_import_space(context.state, volume, import_bytes);
+}
+
 class ImportTask final : public AdminTask {
  public:
   ImportTask(const AdminContext& context, const VolumeState& volume,
@@ -224,6 +253,12 @@ class ImportTask final : public AdminTask {
     VolumeState* volume = state_.find_volume(volume_id_);
     if (volume == nullptr) {
       return fail_as_deleted();
+    }
+    if (!volume->record.is_ready()) {
+      return wait_or_fail(is_expired, [&] {
+        return fmt::format("volume '{}' is still being created: {}", get_subject(),
+                           describe_stalled_volume(state_, *volume));
+      });
     }
     const proto::ChangeImport::Action action = request_.action();
     // Repeating it succeeds until the volume has another writer.
@@ -252,7 +287,9 @@ class ImportTask final : public AdminTask {
           return allowed;
         }
       }
-      if (Result<> applied = apply_import_action(state_, *volume, request_, has_volume_id_);
+      if (Result<> applied = check_standby_space(context_, *volume, request_).and_then([&] {
+            return apply_import_action(state_, *volume, request_, has_volume_id_);
+          });
           !applied) {
         return applied;
       }
@@ -275,8 +312,12 @@ class ImportTask final : public AdminTask {
     }
     Outcome marked = wait_for_mark(*volume, is_expired);
     if (marked && *marked && action == proto::ChangeImport::CANCEL) {
+      const proto::ImportState& import_state = volume->record.import_state();
+      const bool deletes_volume =
+          request_.deletes_volume() ||
+          (import_state.abort_deletes_volume() && !import_state.is_started());
       // A volume that had snapshots before the import began stays.
-      if (!request_.deletes_volume() || !delete_volume(context_, *volume, /*is_forced=*/false)) {
+      if (!deletes_volume || !delete_volume(context_, *volume, /*is_forced=*/false)) {
         volume->record.clear_import_state();
         state_.save_volume(*volume);
       }
@@ -342,7 +383,7 @@ Result<> access_snapshots(const LeaderContext& context, const proto::AccessSnaps
 Result<AdminTasks> plan_import_change(const AdminContext& context,
                                       const proto::AdminRequest& request) {
   const proto::ChangeImport& change = request.change_import();
-  // After kNotFound the command creates the volume, which a later refusal would leave behind.
+  // After kNotFound the command would create the volume, only to delete it again.
   if (change.action() == proto::ChangeImport::BEGIN && change.base_snapshot().empty() &&
       request.subject_id() == 0 && context.state.find_volume(change.volume()) == nullptr) {
     if (Result<> allowed = check_snapshot_count(context).and_then([&] {
@@ -352,10 +393,31 @@ Result<AdminTasks> plan_import_change(const AdminContext& context,
       return tl::unexpected(allowed.error());
     }
   }
-  return find_ready_volume(context.state, change.volume()).map([&](const VolumeState* volume) {
-    AdminTasks tasks;
-    tasks.push_back(std::make_unique<ImportTask>(context, *volume, request));
-    return tasks;
+  const VolumeState* volume = context.state.find_volume(change.volume());
+  if (volume == nullptr) {
+    return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", change.volume());
+  }
+  AdminTasks tasks;
+  tasks.push_back(std::make_unique<ImportTask>(context, *volume, request));
+  return tasks;
+}
+
+Result<proto::ImportState> make_import_state(const proto::ChangeImport& request) {
+  if (request.identity().empty() || request.identity().size() > kMaxIdentityLength) {
+    return make_error(ErrorCode::kInvalidArgument, "the stream's identity has length={}",
+                      request.identity().size());
+  }
+  if (request.cut_identity().size() > kMaxIdentityLength) {
+    return make_error(ErrorCode::kInvalidArgument, "the stream's cut_identity has length={}",
+                      request.cut_identity().size());
+  }
+  return validate_name("snapshot", request.snapshot()).map([&] {
+    proto::ImportState import_state;
+    import_state.set_snapshot(request.snapshot());
+    import_state.set_identity(request.identity());
+    import_state.set_created_unix_seconds(request.created_unix_seconds());
+    import_state.set_cut_identity(request.cut_identity());
+    return import_state;
   });
 }
 

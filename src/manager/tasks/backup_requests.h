@@ -8,6 +8,9 @@ namespace steadydisk {
 Result<> access_snapshots(const LeaderContext& context, const proto::AccessSnapshots& request,
                           proto::AdminReply& reply);
 
+// Of the stream that a BEGIN describes, without its base.
+Result<proto::ImportState> make_import_state(const proto::ChangeImport& request);
+
 Result<AdminTasks> plan_import_change(const AdminContext& context,
                                       const proto::AdminRequest& request);
 

@@ -5,6 +5,7 @@
 #include "base/rare_path.h"
 #include "catalog/grant_margin.h"
 #include "catalog/revert_intent.h"
+#include "manager/jobs/job_context.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/node_space.h"
@@ -16,21 +17,7 @@
 namespace steadydisk {
 namespace {
 
-// A revert appends ordinary writes, so it would stall at once and keep the volume unusable.
-Result<> check_revert_space(const ClusterState& state, const VolumeState& volume) {
-  for (const GroupEntry& group : volume.groups) {
-    for (const proto::MemberRecord& voter : group.record.voters()) {
-      const NodeState& node = state.get_node(voter.node_id());
-      if (node.is_up() && node.statistics.is_full()) {
-        return make_error(ErrorCode::kNoSpace, "no space to revert volume '{}': {}",
-                          volume.record.name(), describe_fullness(node));
-      }
-    }
-  }
-  return {};
-}
-
-Result<> check_revertible(const ClusterState& state, const VolumeState& volume) {
+Result<> check_revertible(const AdminContext& context, const VolumeState& volume) {
   const proto::VolumeRecord& record = volume.record;
   if (!record.gateway().empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -45,9 +32,13 @@ Result<> check_revertible(const ClusterState& state, const VolumeState& volume) 
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is being resized",
                       record.name());
   }
+  // A promotion replaces an unfinished import, and its volume is unusable while it waits for space.
+  if (context.jobs->standbys.is_being_promoted(record.name())) {
+    return check_origin_not_lost(record);
+  }
   // A revert may replace an unfinished one.
   return (record.has_revert() ? Result<>{} : check_volume_is_idle(volume)).and_then([&] {
-    return check_revert_space(state, volume);
+    return check_revert_space(context.state, volume);
   });
 }
 
@@ -100,7 +91,7 @@ class RevertTask final : public AdminTask {
           volume->snapshots.at(snapshot.name()).id() != snapshot.id()) {
         return fail_as_deleted();
       }
-      if (Result<> revertible = check_revertible(state_, *volume); !revertible) {
+      if (Result<> revertible = check_revertible(context_, *volume); !revertible) {
         return revertible;
       }
       if (Outcome confirmed = gate_.check_volume_ready(*volume, VolumeAction::kRevert, is_expired);
@@ -241,6 +232,14 @@ class RevertTask final : public AdminTask {
     record.clear_is_revert_aborted();
     record_latest_revert(state_, record);
     prepared_grant_ != 0 ? set_revert_started(record) : record.set_grant(get_unused_grant(volume));
+    if (record.has_import_state()) {
+      // The import keeps only its mark. Whoever ends it restores the same snapshot as the revert.
+      proto::ImportState& import_state = *record.mutable_import_state();
+      import_state.set_base_snapshot(snapshot.name());
+      import_state.set_grant(record.grant());
+      import_state.clear_applied_offset();
+      import_state.clear_checked_offset();
+    }
     request_fence(state_, volume);
   }
 
@@ -323,6 +322,19 @@ Result<std::vector<proto::SnapshotName>> select_snapshots(ClusterState& state,
 
 }  // namespace
 
+Result<> check_revert_space(const ClusterState& state, const VolumeState& volume) {
+  for (const GroupEntry& group : volume.groups) {
+    for (const proto::MemberRecord& voter : group.record.voters()) {
+      const NodeState& node = state.get_node(voter.node_id());
+      if (node.is_up() && node.statistics.is_full()) {
+        return make_error(ErrorCode::kNoSpace, "no space to revert volume '{}': {}",
+                          volume.record.name(), describe_fullness(node));
+      }
+    }
+  }
+  return {};
+}
+
 Result<AdminTasks> plan_revert(const AdminContext& context, const proto::SnapshotSelection& request,
                                uint64_t request_id, proto::AdminReply& reply) {
   ClusterState& state = context.state;
@@ -344,7 +356,7 @@ Result<AdminTasks> plan_revert(const AdminContext& context, const proto::Snapsho
     if (request_id != 0 && volume.record.revert_request_id() == request_id) {
       continue;
     }
-    if (Result<> revertible = check_revertible(state, volume); !revertible) {
+    if (Result<> revertible = check_revertible(context, volume); !revertible) {
       return tl::unexpected(revertible.error());
     }
     cuts[state.list_epoch_peers(volume).front()->record.id()].push_back(**snapshot);

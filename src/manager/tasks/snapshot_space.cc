@@ -53,6 +53,37 @@ Result<> check_snapshot_space(ClusterState& state, std::span<const VolumeId> vol
   return {};
 }
 
+Result<> check_import_space(const ClusterState& state, const VolumeState& volume,
+                            const std::map<VolumeId, uint64_t>& import_bytes) {
+  absl::flat_hash_map<NodeId, uint64_t> added_bytes;
+  for (const auto& [id, size_bytes] : import_bytes) {
+    const auto& groups = state.get_volume(id).groups;
+    for (const GroupEntry& group : groups) {
+      for (const proto::MemberRecord& voter : group.record.voters()) {
+        added_bytes[voter.node_id()] += size_bytes / groups.size();
+      }
+    }
+  }
+  for (const GroupEntry& group : volume.groups) {
+    for (const proto::MemberRecord& voter : group.record.voters()) {
+      const NodeState& node = state.get_node(voter.node_id());
+      const uint64_t used_bytes = node.statistics.used_bytes();
+      if (node.is_working() && has_known_store(node) &&
+          100 * (used_bytes + added_bytes[voter.node_id()]) >=
+              kMaxUsedPercent * node.record.capacity_bytes()) {
+        return make_error(ErrorCode::kNoSpace,
+                          "no space for an import into volume '{}': node '{}' has used_bytes={} of "
+                          "capacity_bytes={}, imports would add {}, and its limit for snapshots "
+                          "is {}%",
+                          volume.record.name(), node.record.name(), used_bytes,
+                          node.record.capacity_bytes(), added_bytes[voter.node_id()],
+                          kMaxUsedPercent);
+      }
+    }
+  }
+  return {};
+}
+
 Result<> check_deletion_space(const ClusterState& state, const VolumeState& volume,
                               const proto::SnapshotRecord& snapshot) {
   if (!volume.live_epochs.contains(snapshot.epoch() - 1) ||

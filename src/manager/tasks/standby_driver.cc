@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstdint>
 #include <vector>
 
 #include "base/backoff.h"
 #include "control/job_description.h"
+#include "control/standby_rules.h"
 #include "manager/jobs/job_dispatcher.h"
+#include "manager/tasks/revert_tasks.h"
 #include "manager/tasks/snapshot_protection.h"
 
 namespace steadydisk {
@@ -21,6 +24,7 @@ constexpr Duration kDeletionInterval = 5s;
 // Polling adds at most this share of max_lag_seconds to the lag.
 constexpr int kPollsPerMaxLag = 20;
 constexpr Duration kMaxPollInterval = 1min;
+constexpr Duration kRequestedPollInterval = 1s;  // While a command waits for a snapshot.
 constexpr size_t kMaxRunningRequestCount = 256;
 
 void add_name(const std::string& volume, const std::string& snapshot,
@@ -30,14 +34,22 @@ void add_name(const std::string& volume, const std::string& snapshot,
   name.set_snapshot(snapshot);
 }
 
-bool is_expired(const StandbyTable& table, const StandbyMember& member,
-                const proto::SnapshotRecord& snapshot) {
-  const proto::SnapshotRecord* cut = table.find_cut_snapshot(member);
-  return cut != nullptr && snapshot.epoch() > member.demotion_epoch() &&
-         snapshot.epoch() < cut->epoch();
+// Of the snapshots that jobs have taken, a member needs the cut, and the newest as the next base.
+// A promotion that waits for space needs only the cut.
+bool is_expired(const StandbyTable& table, const StandbyEntry& entry, const StandbyMember& member,
+                const VolumeState& volume, const proto::SnapshotRecord& snapshot) {
+  if (snapshot.epoch() <= member.demotion_epoch() || !snapshot.is_ready() ||
+      &snapshot == table.find_cut_snapshot(member) || entry.record.is_paused() ||
+      !entry.record.resume_snapshot().empty() || entry.record.state() == proto::Standby::DEMOTING) {
+    return false;
+  }
+  return (entry.has_revert_started && !entry.last_error.empty()) ||
+         std::ranges::any_of(volume.snapshots, [&](const auto& other) {
+           return other.second.is_ready() && other.second.epoch() > snapshot.epoch();
+         });
 }
 
-proto::StandbyJob::LocalVolume describe_volume(const StandbyTable& table,
+proto::StandbyJob::LocalVolume describe_volume(const StandbyTable& table, const StandbyEntry& entry,
                                                const StandbyMember& member,
                                                const VolumeState& volume) {
   proto::StandbyJob::LocalVolume local;
@@ -59,7 +71,8 @@ proto::StandbyJob::LocalVolume describe_volume(const StandbyTable& table,
     description.set_identity(snapshot->identity());
     description.set_is_after_cut(snapshot->epoch() >
                                  (cut != nullptr ? cut->epoch() : member.demotion_epoch()));
-    description.set_is_expired(is_expired(table, member, *snapshot));
+    description.set_is_imported(!snapshot->imported_cut_identity().empty());
+    description.set_is_expired(is_expired(table, entry, member, volume, *snapshot));
   }
   return local;
 }
@@ -127,32 +140,80 @@ void StandbyDriver::start_update(StandbyEntry& entry) {
   const proto::Standby& standby = entry.record;
   proto::Job job;
   job.set_repository(standby.repository());
-  *job.mutable_standby()->mutable_standby() = standby;
+  const StandbyTable& table = context_.jobs->standbys;
+  proto::Standby& description = *job.mutable_standby()->mutable_standby();
+  description = table.describe_standby(entry);
+  if (is_at_demotion(standby)) {
+    // A worker of release 0.3.0 would import any snapshot that its clock places after this time.
+    description.set_cut_unix_seconds(INT64_MAX);
+  }
+  job.mutable_standby()->set_requested_snapshot(table.get_requested_snapshot(entry));
+  job.mutable_standby()->set_ignores_partial_cut(entry.ignores_partial_cut);
+  const uint64_t request_number =
+      job.standby().requested_snapshot().empty() ? 0 : entry.request.number;
   job.mutable_standby()->set_own_cluster(format_lineage_cluster(context_.state.get_cluster_id()));
   for (const StandbyMember& member : standby.members()) {
     job.add_volumes()->set_name(member.volume());
     proto::StandbyJob::LocalVolume& local = *job.mutable_standby()->add_volumes();
     if (const VolumeState* volume = context_.state.find_volume(member.volume())) {
-      local = describe_volume(context_.jobs->standbys, member, *volume);
+      local = describe_volume(table, entry, member, *volume);
     }
   }
   JobEntry& added =
       context_.jobs->queue.add_job(std::move(job), /*batch_id=*/0,
                                    context_.get_unix_seconds() + get_poll_interval(standby) / 1s);
-  added.on_result = entry.lifetime.bind([this, &entry](const proto::JobResult& result) {
-    entry.next_step_time = context_.get_time() + get_poll_interval(entry.record);
-    finish_step(entry, get_job_status(result).and_then([&] {
-      return result.has_advanced_standby() ? record_cut(entry, result.advanced_standby())
-                                           : Result<>();
-    }));
-  });
+  added.on_result =
+      entry.lifetime.bind([this, &entry, request_number](const proto::JobResult& result) {
+        finish_update(entry, result, request_number);
+      });
   entry.job_id = added.record.id();
   entry.is_step_running = true;
   context_.dispatcher->schedule_dispatch();
 }
 
+void StandbyDriver::finish_update(StandbyEntry& entry, const proto::JobResult& result,
+                                  uint64_t request_number) {
+  StandbyTable& table = context_.jobs->standbys;
+  const proto::StandbyReport& report = result.standby_report();
+  if (report.has_baseline()) {
+    *entry.record.mutable_baseline() = report.baseline();
+    table.save_standby(entry);
+  }
+  if (report.has_conflicting_snapshot() &&
+      report.conflicting_snapshot() != entry.record.conflicting_snapshot()) {
+    entry.record.set_conflicting_snapshot(report.conflicting_snapshot());
+    table.save_standby(entry);
+  }
+  Result<> status = get_job_status(result).and_then([&] {
+    return result.has_advanced_standby() ? record_cut(entry, result.advanced_standby())
+                                         : Result<>();
+  });
+  if (status && !result.has_standby_report() &&
+      (is_at_demotion(entry.record) || request_number != 0)) {
+    status = make_error(ErrorCode::kUnsupportedVersion,
+                        "its worker cannot check the source's backups; upgrade the workers");
+  }
+  entry.has_poll_succeeded = status.has_value();
+  entry.ignores_partial_cut = !status && (status.error().code == ErrorCode::kCorruption ||
+                                          status.error().code == ErrorCode::kNoSpace);
+  entry.request.confirmed_number = status ? request_number : 0;
+  finish_step(entry, status);
+
+  // The error about an ignored backup must not delay the import of the next.
+  const Instant now = context_.get_time();
+  if (status ||
+      (is_at_demotion(entry.record) && status.error().code == ErrorCode::kFailedPrecondition)) {
+    entry.next_step_time = now + get_poll_interval(entry.record);
+  }
+  if (!table.get_requested_snapshot(entry).empty()) {
+    entry.next_step_time = std::min(entry.next_step_time, now + kRequestedPollInterval);
+  }
+}
+
 Result<> StandbyDriver::record_cut(StandbyEntry& entry, const proto::Standby& advanced) const {
   proto::Standby record = entry.record;
+  record.clear_baseline();
+  record.clear_conflicting_snapshot();
   record.set_source_snapshot(advanced.source_snapshot());
   record.set_source_epoch(advanced.source_epoch());
   for (int index = 0; index < record.members_size(); ++index) {
@@ -230,14 +291,27 @@ void StandbyDriver::advance_demotion(StandbyEntry& entry) {
   }
   record.set_state(proto::Standby::FOLLOWING);
   context_.jobs->standbys.save_standby(entry);
+  start_update(entry);
 }
 
-// It needs neither a worker nor the repository, which may have been lost with the first site.
+// It needs neither a worker nor the repository, which may have been lost with the first site. An
+// unfinished import keeps its volume unattachable until the revert has ended.
 void StandbyDriver::advance_promotion(StandbyEntry& entry) {
-  proto::AdminRequest revert;
+  if (!entry.has_revert_started) {
+    proto::AdminRequest revert;
+    for (const StandbyMember& member : entry.record.members()) {
+      add_name(member.volume(), member.snapshot(), *revert.mutable_revert_volumes());
+    }
+    run_request(entry, revert);
+    return;
+  }
   for (const StandbyMember& member : entry.record.members()) {
-    add_name(member.volume(), member.snapshot(), *revert.mutable_revert_volumes());
     const VolumeState* volume = context_.state.find_volume(member.volume());
+    if (volume != nullptr && volume->record.has_revert()) {
+      const Result<> space = check_revert_space(context_.state, *volume);
+      entry.last_error = space ? "" : format_job_error(space.error());
+      return;
+    }
     if (volume != nullptr && volume->record.has_import_state()) {
       proto::AdminRequest cancellation;
       proto::ChangeImport& change = *cancellation.mutable_change_import();
@@ -247,15 +321,8 @@ void StandbyDriver::advance_promotion(StandbyEntry& entry) {
       run_request(entry, cancellation);
       return;
     }
-    if (volume != nullptr && volume->record.has_revert() && entry.has_revert_started) {
-      return;
-    }
   }
-  if (entry.has_revert_started) {
-    context_.jobs->standbys.erase_standby(entry);
-  } else {
-    run_request(entry, revert);
-  }
+  context_.jobs->standbys.erase_standby(entry);
 }
 
 void StandbyDriver::run_request(StandbyEntry& entry, const proto::AdminRequest& request) {
@@ -263,7 +330,7 @@ void StandbyDriver::run_request(StandbyEntry& entry, const proto::AdminRequest& 
   ++running_request_count_;
   auto on_done = entry.lifetime.bind(
       [this, &entry, is_revert = request.has_revert_volumes()](const Result<>& result) {
-        entry.has_revert_started = is_revert && result;
+        entry.has_revert_started |= is_revert && result;
         finish_step(entry, result);
       });
   executor_(request, [this, on_done = std::move(on_done)](const Result<>& result) mutable {
@@ -290,11 +357,11 @@ void StandbyDriver::delete_expired_snapshots() {
   for (const auto& [id, entry] : table.get_entries()) {
     for (const StandbyMember& member : entry.record.members()) {
       const VolumeState* volume = context_.state.find_volume(member.volume());
-      if (volume == nullptr || entry.record.is_paused()) {
+      if (volume == nullptr) {
         continue;
       }
       for (const auto& [name, snapshot] : volume->snapshots) {
-        if (is_expired(table, member, snapshot) &&
+        if (is_expired(table, entry, member, *volume, snapshot) &&
             check_snapshot_deletable(context_, *volume, snapshot, /*ignores_readers=*/false)) {
           add_name(member.volume(), name, *request.mutable_delete_snapshots());
         }

@@ -17,6 +17,7 @@ class StandbyDriver {
  private:
   void start_due_steps();
   void start_update(StandbyEntry& entry);
+  void finish_update(StandbyEntry& entry, const proto::JobResult& result, uint64_t request_number);
   Result<> record_cut(StandbyEntry& entry, const proto::Standby& advanced) const;
   // Returns true once each of `volumes` has the protected snapshot. Otherwise it starts a step.
   bool save_contents(StandbyEntry& entry, const std::vector<std::string>& volumes,

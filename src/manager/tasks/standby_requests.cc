@@ -6,6 +6,8 @@
 
 #include "access/request_descriptor.h"
 #include "catalog/record_limits.h"
+#include "control/job_description.h"
+#include "control/standby_rules.h"
 #include "manager/jobs/job_context.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
@@ -21,6 +23,8 @@ using Entries = std::vector<StandbyEntry*>;
 constexpr size_t kMaxStandbyCount = 20'000;
 constexpr uint64_t kMaxLagSeconds = uint64_t{366} * 24 * 3600;
 constexpr size_t kMaxClusterLength = 16;
+constexpr Duration kSnapshotRequestTimeout = 5s;
+constexpr size_t kMaxRequesterCount = 100;
 
 Result<> check_new_member(const AdminContext& context, const proto::Standby& standby,
                           const proto::Standby::Member& member) {
@@ -75,7 +79,9 @@ std::vector<proto::Standby> make_standbys(const AdminContext& context, const Cha
     standby.add_members()->set_volume(name);
   }
   const int64_t now = context.get_unix_seconds();
-  const std::string snapshot = make_snapshot_name("demoted", now);
+  // Two sites can demote in the same second.
+  const std::string snapshot = fmt::format("{}-{}", make_snapshot_name("demoted", now),
+                                           format_lineage_cluster(context.state.get_cluster_id()));
   for (proto::Standby& standby : standbys) {
     standby.set_created_unix_seconds(now);
     for (proto::Standby::Member& member : *standby.mutable_members()) {
@@ -104,6 +110,20 @@ Result<> check_new_group(const AdminContext& context, const Change& change) {
                       kMaxConsistencyGroupSize);
   }
   return validate_owned_name("consistency group", group);
+}
+
+// The other site could take such a backup of outdated contents for the successor of its own.
+void cancel_backups(const AdminContext& context, const proto::Standby& standby) {
+  for (const proto::Standby::Member& member : standby.members()) {
+    const VolumeId id = context.state.find_volume(member.volume())->record.id();
+    for (JobEntry* entry : context.jobs->queue.list_volume_jobs(id)) {
+      if (entry->record.job().has_backup() &&
+          entry->record.job().repository() == standby.repository()) {
+        context.jobs->queue.fail_job(
+            *entry, {ErrorCode::kFailedPrecondition, "it was cancelled by `standby demote`"});
+      }
+    }
+  }
 }
 
 Result<> add_standbys(const AdminContext& context, const Change& change) {
@@ -137,6 +157,9 @@ Result<> add_standbys(const AdminContext& context, const Change& change) {
   return result.map([&] {
     for (proto::Standby& standby : standbys) {
       standby.set_id(context.state.allocate_id());
+      if (standby.state() == proto::Standby::DEMOTING) {
+        cancel_backups(context, standby);
+      }
       context.jobs->standbys.add_standby(standby);
     }
   });
@@ -178,14 +201,24 @@ Result<Entries> select_standbys(StandbyTable& table, const Change& change, bool 
 Result<> check_promotable(const StandbyTable& table, const StandbyEntry& entry,
                           const std::string& expected_snapshot) {
   const proto::Standby& record = entry.record;
-  if (!expected_snapshot.empty() && record.source_snapshot() != expected_snapshot) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "standby '{}' is at snapshot '{}', expected '{}'", record.name(),
-                      record.source_snapshot(), expected_snapshot);
+  if (!expected_snapshot.empty() && !has_cut_name(record, expected_snapshot)) {
+    return make_error(
+        ErrorCode::kFailedPrecondition, "standby '{}' is at snapshot '{}', expected '{}'",
+        record.name(),
+        is_at_demotion(record) ? record.members(0).snapshot() : record.source_snapshot(),
+        expected_snapshot);
   }
   if (record.is_paused()) {
     return make_error(ErrorCode::kFailedPrecondition, "standby '{}' was not promoted: {}",
                       record.name(), table.describe_standby(entry).last_error());
+  }
+  if (expected_snapshot.empty() && is_at_demotion(record) &&
+      !record.conflicting_snapshot().empty() && record.state() != proto::Standby::PROMOTING) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "standby '{0}' has not imported the source's snapshot '{1}', which may be "
+                      "newer than its contents; promote it with --at {1} to import that, or with "
+                      "--at {2} to keep them",
+                      record.name(), record.conflicting_snapshot(), record.members(0).snapshot());
   }
   for (const proto::Standby::Member& member : record.members()) {
     if (table.find_cut_snapshot(member) == nullptr) {
@@ -258,12 +291,69 @@ Result<> check_resumable(const AdminContext& context, const Entries& entries) {
   return {};
 }
 
+// Empty unless `change` only names the source of standbys that have been demoted already.
+Entries select_repeated_demotions(StandbyTable& table, const Change& change) {
+  Entries entries = select_standbys(table, change, /*is_strict=*/true).value_or(Entries());
+  const bool is_repeated =
+      (!change.source_cluster().empty() || !change.requested_snapshot().empty()) &&
+      change.source_cluster().size() <= kMaxClusterLength &&
+      std::ranges::all_of(entries, [&](const StandbyEntry* entry) {
+        const proto::Standby& record = entry->record;
+        return record.repository() == change.repository() &&
+               record.state() != proto::Standby::PROMOTING &&
+               (is_at_demotion(record) || change.source_cluster().empty() ||
+                change.source_cluster() == get_lineage_cluster(record.members(0).backup_id()));
+      });
+  return is_repeated ? entries : Entries();
+}
+
+void set_source_cluster(JobContext& jobs, StandbyEntry& entry, const std::string& cluster) {
+  proto::Standby& record = entry.record;
+  if (cluster.empty() || cluster == record.source_cluster() || !is_at_demotion(record)) {
+    return;
+  }
+  if (!record.source_cluster().empty()) {
+    record.clear_baseline();  // It has only the former cluster.
+  }
+  cancel_step(jobs.queue, entry);
+  entry.has_poll_succeeded = false;
+  record.set_source_cluster(cluster);
+  jobs.standbys.save_standby(entry);
+}
+
+Result<> request_snapshot(const AdminContext& context, const Change& change, StandbyEntry& entry) {
+  SnapshotRequest& request = entry.request;
+  const std::string current = context.jobs->standbys.get_requested_snapshot(entry);
+  if (!current.empty() && current != change.requested_snapshot()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "another command waits until standby '{}' is at snapshot '{}'",
+                      entry.record.name(), current);
+  }
+  if (current.empty() || request.requester_ids.size() > kMaxRequesterCount) {
+    request.requester_ids.clear();
+  }
+  request.snapshot = change.requested_snapshot();
+  request.expiry_time = context.get_time() + kSnapshotRequestTimeout;
+  if (request.requester_ids.insert(change.requester_id()).second) {
+    ++request.number;
+    entry.next_step_time = {};
+  }
+  return {};
+}
+
 Result<> apply_change(const AdminContext& context, const Change& change) {
   if (!Change::Action_IsValid(change.action())) {
     return make_error(ErrorCode::kUnsupportedVersion, "this manager does not know action={}",
                       static_cast<int>(change.action()));
   }
-  if (change.action() == Change::CREATE || change.action() == Change::DEMOTE) {
+  if (change.action() == Change::DEMOTE) {
+    const Entries entries = select_repeated_demotions(context.jobs->standbys, change);
+    for (StandbyEntry* entry : entries) {
+      set_source_cluster(*context.jobs, *entry, change.source_cluster());
+    }
+    return entries.empty() ? add_standbys(context, change) : Result<>();
+  }
+  if (change.action() == Change::CREATE) {
     return add_standbys(context, change);
   }
   return select_standbys(context.jobs->standbys, change, /*is_strict=*/true)
@@ -294,10 +384,16 @@ Result<> change_standbys(const AdminContext& context, const proto::AdminRequest&
     context.state.add_deletion(request.request_id());
   }
   return select_standbys(context.jobs->standbys, change, /*is_strict=*/false)
-      .map([&](const Entries& entries) {
-        for (const StandbyEntry* entry : entries) {
+      .and_then([&](const Entries& entries) -> Result<> {
+        for (StandbyEntry* entry : entries) {
+          if (change.action() == Change::LIST && !change.requested_snapshot().empty()) {
+            if (Result<> requested = request_snapshot(context, change, *entry); !requested) {
+              return requested;
+            }
+          }
           *reply.add_standbys() = context.jobs->standbys.describe_standby(*entry);
         }
+        return {};
       });
 }
 

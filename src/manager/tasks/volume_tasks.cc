@@ -3,6 +3,7 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_copy.h"
+#include "manager/tasks/backup_requests.h"
 #include "manager/tasks/clone_space.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/key_tasks.h"
@@ -59,6 +60,18 @@ Result<proto::VolumeRecord> make_volume_record(ClusterState& state,
   proto::VolumeRecord record;
   record.set_size_bytes(request.size_bytes());
   record.set_consistency_group(request.consistency_group());
+  if (request.has_first_import()) {
+    Result<proto::ImportState> import_state =
+        request.has_origin()
+            ? make_error(ErrorCode::kInvalidArgument, "a clone cannot have a first_import")
+            : make_import_state(request.first_import());
+    if (!import_state) {
+      return tl::unexpected(import_state.error());
+    }
+    import_state->set_has_created_volume(true);
+    import_state->set_abort_deletes_volume(request.first_import().deletes_volume());
+    *record.mutable_import_state() = std::move(*import_state);
+  }
   if (request.has_origin()) {
     const proto::SnapshotName& name = request.origin();
     const auto origin = find_ready_snapshot(state, name.volume(), name.snapshot());
@@ -284,7 +297,11 @@ class CreateVolumeTask final : public AdminTask {
       record_.set_initial_snapshot_epoch(record_.snapshot_epoch());
     }
     record_.set_lacks_origin_evidence(record_.has_origin());
-    state_.add_volume(record_, [&] { return context_.planner.plan_new_group().value(); });
+    VolumeState& volume =
+        state_.add_volume(record_, [&] { return context_.planner.plan_new_group().value(); });
+    if (record_.has_import_state()) {
+      set_import_mark(state_, volume, /*is_unfinished=*/true);
+    }
     return {};
   }
 

@@ -90,6 +90,16 @@ TEST_F(RestoreImportTest, ImportSinceTheBackupStaysUnfinishedUntilItIsAborted) {
   EXPECT_TRUE(verify_export("copy@a", 1));
 }
 
+TEST_F(RestoreOperationsTest, VolumeThatAnImportHasCreatedSinceTheBackupIsNotAttachable) {
+  take_backup();
+  ASSERT_TRUE(execute_request(
+      "create_volumes { names: 'new' size_bytes: 4194304 first_import { snapshot: 's' "
+      "identity: 'i' } }"));
+  world.run_for(1s);
+  restore_backup();
+  EXPECT_EQ(get_volume("new").state(), "importing");
+}
+
 TEST_F(RestoreImportTest, CloneOfTheSilentVolumeDoesNotHideItsImport) {
   take_backup();
   const proto::GroupInfo group = get_volume("copy").groups(0);

@@ -1,12 +1,10 @@
 """An import that fails."""
 
-from known_issues.expectations import expect_true, fails_always
 from support.cluster import MIB, assert_failure, run_steadydisk
 from support.process_cluster import ProcessCluster
 from support.relay import Relay
 
 
-@fails_always
 def test_import_that_loses_the_last_snapshot_of_a_quota_leaves_no_volume(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
@@ -34,4 +32,4 @@ def test_import_that_loses_the_last_snapshot_of_a_quota_leaves_no_volume(
     assert_failure(run_steadydisk("--config", config_path, "snapshot", "import", stream_path,
                                   "tenant/copy", check=False), "quota")
 
-    expect_true(not has_target(), "the refused import has left its volume")
+    assert not has_target()
