@@ -7,7 +7,9 @@
 namespace steadydisk {
 
 Result<> PendingChange::check_not_cancelled(const std::string& export_name) const {
-  constexpr std::array kNames{"attach", "detach", "migration", "abort of the migration"};
+  constexpr std::array kNames{"attach",    "detach",
+                              "migration", "abort of the migration",
+                              "revert",    "change of the consistency group"};
   if (is_cancelled) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "a later request has cancelled the {} of {} '{}'", kNames[kind],
@@ -28,6 +30,24 @@ std::shared_ptr<const PendingChange> PendingChanges::add_change(PendingChange ch
   const auto added = std::make_shared<PendingChange>(std::move(change));
   changes_.push_back(added);
   return added;
+}
+
+std::shared_ptr<const PendingChange> PendingChanges::replace_change(
+    PendingChange::Kind kind, const std::string& target_name) {
+  visit_changes([&](const auto& change) {
+    change->is_cancelled |= change->kind == kind && change->target_name != target_name;
+  });
+  return add_change({.kind = kind, .target_name = target_name});
+}
+
+std::string PendingChanges::find_revert_target() const {
+  std::string name;
+  visit_changes([&](const auto& change) {
+    if (change->kind == PendingChange::kRevert && !change->is_cancelled) {
+      name = change->target_name;
+    }
+  });
+  return name;
 }
 
 bool PendingChanges::has_migration_to(const std::string& gateway_name) const {

@@ -11,13 +11,15 @@
 
 namespace steadydisk {
 
-// A request to change a volume's attachment, which has been accepted and has no effect yet.
+// A request to change a volume's attachment, contents or consistency group, which has been accepted
+// and has no effect yet.
 struct PendingChange {
-  enum Kind : uint8_t { kAttach, kDetach, kMigration, kAbort };
+  enum Kind : uint8_t { kAttach, kDetach, kMigration, kAbort, kRevert, kRegroup };
 
   Kind kind = kAttach;
   std::string gateway_name;  // Of the gateway that receives the grant.
   uint64_t snapshot_id = 0;  // Zero for the volume itself.
+  std::string target_name;   // The snapshot of a kRevert, or the group of a kRegroup.
   bool is_cancelled = false;
   bool has_suspended_attach = false;
   // The later unforced detaches for whose outcome this attach waits.
@@ -34,6 +36,12 @@ class PendingChanges {
   // The change is pending until the caller releases the result.
   std::shared_ptr<const PendingChange> add_change(PendingChange change);
 
+  // Also cancels the changes of this kind that have another target.
+  std::shared_ptr<const PendingChange> replace_change(PendingChange::Kind kind,
+                                                      const std::string& target_name);
+
+  // The name of its snapshot, or empty if no revert is pending.
+  std::string find_revert_target() const;
   bool has_migration_to(const std::string& gateway_name) const;
 
   void cancel_changes(PendingChange::Kind kind, uint64_t snapshot_id = 0);

@@ -116,8 +116,10 @@ class ConsistencyGroupTask final : public AdminTask {
  public:
   ConsistencyGroupTask(const AdminContext& context, const Volumes& volumes, std::string group)
       : AdminTask(context, volumes.front()->record.name()), group_(std::move(group)) {
-    for (const VolumeState* volume : volumes) {
+    for (VolumeState* volume : volumes) {
       volume_ids_.push_back(volume->record.id());
+      pending_changes_.push_back(
+          volume->pending_changes.replace_change(PendingChange::kRegroup, group_));
     }
   }
 
@@ -130,6 +132,11 @@ class ConsistencyGroupTask final : public AdminTask {
       return fail_as_deleted();
     }
     if (!is_changed_) {
+      for (size_t index = 0; index < volumes.size(); ++index) {
+        if (pending_changes_[index]->is_cancelled) {
+          return pending_changes_[index]->check_not_cancelled(volumes[index]->record.name());
+        }
+      }
       if (Result<> allowed = check_change(state_, volumes, group_); !allowed) {
         return allowed;
       }
@@ -161,6 +168,7 @@ class ConsistencyGroupTask final : public AdminTask {
 
  private:
   std::vector<VolumeId> volume_ids_;
+  std::vector<std::shared_ptr<const PendingChange>> pending_changes_;  // As in `volume_ids_`.
   std::string group_;
   bool is_changed_ = false;
 };

@@ -237,6 +237,14 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   fill_vhost_user_sockets(state, volume.record, info);
   if (volume.record.has_origin() || volume.record.has_revert()) {
     *info.mutable_copy() = make_copy_progress(state, volume);
+  } else if (const std::string target = volume.pending_changes.find_revert_target();
+             !target.empty() && !volume.record.has_import_state()) {
+    info.set_state("reverting");
+    proto::CopyProgress& progress = *info.mutable_copy();
+    progress.set_operation("revert");
+    progress.set_snapshot(info.name() + "@" + target);
+    progress.set_total_bytes(info.size_bytes());
+    progress.set_stall_cause("it starts only once all its volumes are available");
   }
   for (const GroupEntry& group : volume.groups) {
     const GroupHealth health = assess_group(state, group);

@@ -30,6 +30,7 @@ struct Subject {
   PendingChanges* pending_changes = nullptr;  // Of a volume, or a snapshot's volume.
   uint64_t snapshot_id = 0;
   bool is_volume = false;
+  bool is_attachment = false;  // `stamp` is a volume's attachment_stamp.
 };
 
 // Names that do not exist are omitted. Planning the request reports them.
@@ -139,7 +140,8 @@ class SubjectResolver {
            .stamp = stamp,
            .save_record = [&record](CatalogWriter& writer) { writer.put_record(record); },
            .pending_changes = &volume.pending_changes,
-           .is_volume = true});
+           .is_volume = true,
+           .is_attachment = access == Access::kChangeAttachment});
     };
     const bool is_deletion = access == Access::kDelete;
     if (access == Access::kUse) {
@@ -269,9 +271,14 @@ bool has_later_conflict(const Request& request, const proto::RequestStamp& stamp
           stamp.conflicting_id() >= request.issue_clock().next_id());
 }
 
-// An abort and a gateway's fence do this in their tasks.
+// A migration's abort, a gateway's fence, a revert and a regrouping also do this in their tasks.
 void cancel_opposite_changes(const Request& request, const Subject& subject) {
   PendingChanges& changes = *subject.pending_changes;
+  // A revert that started now would discard what this request leads to. A promotion is a revert.
+  if (subject.is_attachment && !request.has_revert_volumes() &&
+      request.change_standbys().action() != proto::ChangeStandbys::PROMOTE) {
+    changes.cancel_changes(PendingChange::kRevert);
+  }
   if (request.has_attach_volumes()) {
     changes.cancel_changes(PendingChange::kDetach, subject.snapshot_id);
   } else if (request.detach_volumes().force()) {

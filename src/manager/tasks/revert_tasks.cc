@@ -56,7 +56,13 @@ class RevertTask final : public AdminTask {
              std::vector<proto::SnapshotRecord> snapshots, uint64_t request_id)
       : AdminTask(context, std::move(subject)),
         snapshots_(std::move(snapshots)),
-        request_id_(request_id) {}
+        request_id_(request_id) {
+    for (const proto::SnapshotRecord& snapshot : snapshots_) {
+      pending_changes_.push_back(
+          state_.find_volume(snapshot.volume_id())
+              ->pending_changes.replace_change(PendingChange::kRevert, snapshot.name()));
+    }
+  }
 
   Outcome advance_task(bool is_expired) override {
     if (grants_.empty()) {
@@ -85,6 +91,12 @@ class RevertTask final : public AdminTask {
 
  private:
   Outcome start_reverts(bool is_expired) {
+    for (size_t index = 0; index < snapshots_.size(); ++index) {
+      if (const VolumeState* volume = state_.find_volume(snapshots_[index].volume_id());
+          volume != nullptr && pending_changes_[index]->is_cancelled) {
+        return pending_changes_[index]->check_not_cancelled(volume->record.name());
+      }
+    }
     for (const proto::SnapshotRecord& snapshot : snapshots_) {
       VolumeState* volume = state_.find_volume(snapshot.volume_id());
       if (volume == nullptr || !volume->snapshots.contains(snapshot.name()) ||
@@ -119,6 +131,7 @@ class RevertTask final : public AdminTask {
       start_revert(volume, snapshot);
       grants_.push_back(volume.record.grant());
     }
+    pending_changes_.clear();
     return Result<>{};
   }
 
@@ -248,6 +261,7 @@ class RevertTask final : public AdminTask {
   uint64_t prepared_grant_ = 0;
   std::vector<uint64_t> revisions_;  // By index in `snapshots_`, as is `grants_`.
   std::vector<uint64_t> grants_;     // Empty until the reverts have started.
+  std::vector<std::shared_ptr<const PendingChange>> pending_changes_;  // Until then.
 };
 
 tl::unexpected<Error> refuse_abort(const std::string& volume_name) {
@@ -394,18 +408,25 @@ Result<AdminTasks> plan_revert_abort(const AdminContext& context,
       return tl::unexpected(snapshot.error());
     }
     const VolumeState& volume = *context.state.find_volume(name.volume());
-    if (volume.record.has_revert() && volume.record.revert().name() != name.snapshot()) {
+    const std::string pending_name = volume.pending_changes.find_revert_target();
+    const std::string& started_name = volume.record.revert().name();
+    const std::string& target_name = started_name.empty() ? pending_name : started_name;
+    if (!target_name.empty() && target_name != name.snapshot() && pending_name != name.snapshot()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "volume '{0}' is being reverted to '{0}@{1}', not to '{0}@{2}'",
-                        name.volume(), volume.record.revert().name(), name.snapshot());
+                        name.volume(), target_name, name.snapshot());
     }
-    // The volumes of one revert finish separately.
-    if (volume.record.has_revert() || is_revert_aborted(volume.record)) {
+    // The volumes of one revert finish separately. The acceptance of this request cancels a revert
+    // that has not started.
+    const bool needs_task = started_name == name.snapshot() || is_revert_aborted(volume.record);
+    if (needs_task || !pending_name.empty()) {
       *reply.add_snapshots() = make_snapshot_info(context.state, volume, **snapshot);
+    }
+    if (needs_task) {
       tasks.push_back(std::make_unique<AbortRevertTask>(context, volume));
     }
   }
-  if (tasks.empty()) {
+  if (reply.snapshots().empty()) {
     return refuse_abort(names->front().volume());
   }
   return tasks;
