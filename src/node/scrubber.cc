@@ -1,6 +1,7 @@
 #include "node/scrubber.h"
 
 #include <algorithm>
+#include <vector>
 
 namespace steadydisk {
 namespace {
@@ -19,10 +20,11 @@ Scrubber::Scrubber(NodeContext& context, ReplicaSet& replicas, Duration interval
     : context_(context), replicas_(replicas), interval_(interval), timer_(context.runtime.loop) {
   start_pass();
   // A node that restarts more often than `interval` must not scrub the same replicas every time.
-  if (const auto& members = replicas.get_replicas(); !members.empty()) {
+  // `replicas` has not started them yet.
+  if (const std::vector<StoredReplica*> members = context.store.list_replicas(); !members.empty()) {
     const auto index =
         static_cast<ptrdiff_t>(context.runtime.get_random("scrubber").draw_below(members.size()));
-    member_id_ = std::next(members.begin(), index)->first;
+    member_id_ = members[index]->get_member_id();
     pass_start_time_ -= interval_ / std::ssize(members) * index;
   }
 }
@@ -30,6 +32,9 @@ Scrubber::Scrubber(NodeContext& context, ReplicaSet& replicas, Duration interval
 void Scrubber::start_pass() {
   pass_start_time_ = context_.get_time();
   member_id_ = 0;
+  cursor_ = {};
+  const std::vector<StoredReplica*> members = context_.store.list_replicas();
+  last_member_id_ = members.empty() ? 0 : members.back()->get_member_id();
   context_.store.scrub_metadata();
   timer_.start(0s, [this] { run_step(); });
 }
@@ -37,7 +42,9 @@ void Scrubber::start_pass() {
 void Scrubber::run_step() {
   step_lifetime_.reset();
   Replica* replica = replicas_.find_next_replica(member_id_);
-  if (replica == nullptr) {
+  // New replicas have ever higher ids, so they get only the rest of the interval.
+  if (replica == nullptr || (replica->get_member_id() > last_member_id_ &&
+                             context_.get_time() >= pass_start_time_ + interval_)) {
     const Duration interval = context_.store.get_statistics().used_bytes == 0
                                   ? std::min(interval_, kEmptyStoreInterval)
                                   : interval_;

@@ -20,6 +20,7 @@ class Scrubber {
   const Duration interval_;
   Instant pass_start_time_;
   MemberId member_id_ = 0;
+  MemberId last_member_id_ = 0;  // At the start of the pass.
   VersionCursor cursor_;
   Timer timer_;
   Lifetime step_lifetime_;
