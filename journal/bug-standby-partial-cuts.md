@@ -10,6 +10,6 @@ of a damaged backup was resumed for ever, although a newer full backup existed.
 **Fix.** A cut that any member has imported stays the target, unless the previous poll found corruption or lacked space. The source can prune
 that target, so a member also keeps only its recovery point and its newest snapshot. A later full backup of a snapshot replaces its increment.
 
-**Tests.** `PartlyImportedCutStaysTheTargetUnlessItIsCorrupt`, and `LaterFullBackupOfASnapshotEndsTheUseOfItsIncrement`.
+**Tests.** `PartlyImportedCutStaysTheTargetUnlessItIsCorrupt`, `StandbyKeepsOnlyTheNewestSnapshotAfterItsCut`, and `LaterFullBackupOfASnapshotEndsTheUseOfItsIncrement`.
 
 **Cost.** A group that was blocked takes two imports to catch up.

@@ -268,6 +268,25 @@ TEST_F(ImportJobTest, DemotionCancelsBackupsAndHasNoLagUntilACurrentWorkerHasPol
   EXPECT_EQ(get_standby().baseline().lineages().at(0).highest_epoch(), 7);
 }
 
+TEST_F(ImportJobTest, StandbyKeepsOnlyTheNewestSnapshotAfterItsCut) {
+  demote_volume();
+  const std::string prefix = wait_for_request_prefix();
+  for (const char* name : {"superseded", "newest"}) {
+    ASSERT_EQ(
+        get_failure(fmt::format("{}create_snapshots {{ names {{ volume: 'v0' snapshot: '{}' }} }}",
+                                prefix, name)),
+        "");
+  }
+  world_.run_for(10s);
+  std::set<std::string> names;
+  const proto::AdminReply reply = run_request("list_snapshots { volume: 'v0' }");
+  for (const proto::SnapshotInfo& snapshot : reply.snapshots()) {
+    names.insert(snapshot.name());
+  }
+  EXPECT_EQ(names,
+            (std::set<std::string>{"a", "b", get_standby().members(0).snapshot(), "newest"}));
+}
+
 TEST_F(ImportJobTest, StandbyImportStartsOnlyIfItFits) {
   for (int index = 0; index < 3; ++index) {
     hosts_[index].store.capacity_bytes = uint64_t{1} << 30;

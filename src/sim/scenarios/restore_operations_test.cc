@@ -92,12 +92,15 @@ TEST_F(RestoreImportTest, ImportSinceTheBackupStaysUnfinishedUntilItIsAborted) {
 
 TEST_F(RestoreOperationsTest, VolumeThatAnImportHasCreatedSinceTheBackupIsNotAttachable) {
   take_backup();
+  mark_backup();
   ASSERT_TRUE(execute_request(
       "create_volumes { names: 'new' size_bytes: 4194304 first_import { snapshot: 's' "
       "identity: 'i' } }"));
   world.run_for(1s);
   restore_backup();
-  EXPECT_EQ(get_volume("new").state(), "importing");
+  const std::vector<std::string> names = list_volume_names();
+  ASSERT_THAT(names, ElementsAre(testing::_, "v"));
+  EXPECT_EQ(get_volume(names.front()).state(), "importing");
 }
 
 TEST_F(RestoreImportTest, CloneOfTheSilentVolumeDoesNotHideItsImport) {
