@@ -11,8 +11,9 @@ import random
 import shutil
 import tarfile
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 from support.cluster import MIB, Cluster
 
@@ -119,16 +120,35 @@ def run_workload(cluster):
     block = workload.make_payload(0, 8 * SECTOR_BYTES)
     cluster.write_export("tenant/thin", block)
     images["tenant/thin"] = block.ljust(MIB, b"\0")
+    workload.create_volume("striped", 2 * MIB, "--stripe-size", "64K")
+    workload.change_volume("striped", 60)
+    workload.create_snapshots("monday", "striped")
+    workload.change_volume("striped", 20)
     # Moves the trim and the sparse extents above from the journal into checkpoints.
     workload.change_volume("log", 600)
     workload.change_volume("data", 50)
     return images
 
 
-def write_archive(output_file, work_directory):
-    contents = work_directory / "contents"
+def remove_generated_files(cluster: Cluster) -> None:
+    for generated_directory in ("config", "logs", "run"):
+        shutil.rmtree(cluster.directory / generated_directory)
+
+
+def save_images(directory: Path, images: dict[str, bytes]) -> None:
+    directory.mkdir()
+    for export, image in images.items():
+        (directory / quote(export, safe="@")).write_bytes(image)
+
+
+def load_images(directory: Path) -> dict[str, bytes]:
+    return {unquote(path.name): path.read_bytes() for path in directory.iterdir()}
+
+
+def write_cluster(contents: Path) -> None:
     cluster = Cluster(contents / "cluster")
-    cluster.start_cluster(nodes=3, capacity="48MiB")
+    # The profile's latency makes the nodes write inline journal records.
+    cluster.start_cluster(nodes=3, capacity="48MiB", profile="fiora")
     try:
         images = run_workload(cluster)
         cluster.run_command("snapshot", "export", "data@monday", contents / "full.sdb")
@@ -141,22 +161,19 @@ def write_archive(output_file, work_directory):
         cluster.kill_processes(*cluster.get_pids())
     finally:
         cluster.stop_cluster()
-    for generated_directory in ("config", "logs", "run"):
-        shutil.rmtree(cluster.directory / generated_directory)
-    (contents / "expected").mkdir()
-    for export, image in images.items():
-        (contents / "expected" / quote(export, safe="@")).write_bytes(image)
-    with tarfile.open(output_file, "x:xz") as archive:
-        archive.add(contents, arcname=".")
+    remove_generated_files(cluster)
+    save_images(contents / "expected", images)
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def run_archive_command(description: str, write_contents: Callable[[Path], None]) -> None:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("output_file", type=Path, help="must not exist")
     output_file = parser.parse_args().output_file
     with tempfile.TemporaryDirectory() as work_directory:
-        write_archive(output_file, Path(work_directory))
+        write_contents(Path(work_directory))
+        with tarfile.open(output_file, "x:xz") as archive:
+            archive.add(work_directory, arcname=".")
 
 
 if __name__ == "__main__":
-    main()
+    run_archive_command(__doc__, write_cluster)

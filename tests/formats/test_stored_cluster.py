@@ -5,16 +5,16 @@ import subprocess
 import tarfile
 import tomllib
 from pathlib import Path
-from urllib.parse import unquote
 
 import pytest
 
-from formats.archive import RECORDED_COMMAND, describe_catalog
-from support.cluster import BINARY, MIB, Cluster, assert_failure, run_steadydisk
+from formats.archive import RECORDED_COMMAND, describe_catalog, load_images
+from support.cluster import BINARY, MIB, NEWEST_VERSION, Cluster, assert_failure, run_steadydisk
 from support.spares import wait_for_spares
 
 NODE_NAMES = ("node-0", "node-1", "node-2")
-EXPORT_COUNTS = {"version-1.tar.xz": 8, "version-2.tar.xz": 9, "version-2.1.tar.xz": 9}
+EXPORT_COUNTS = {"version-1.tar.xz": 8, "version-2.tar.xz": 9, "version-2.1.tar.xz": 9,
+                 "version-4.tar.xz": 11}
 
 pytestmark = pytest.mark.parametrize("archive_name", EXPORT_COUNTS)
 
@@ -55,7 +55,7 @@ def assert_new_node_gets_spares(cluster: Cluster, data_directory: Path) -> None:
 def test_stored_cluster_opens_whole(archive_name, stored_cluster, tmp_path):
     """One test, because every copy of the cluster listens on the same address."""
     cluster = stored_cluster
-    images = {unquote(path.name): path.read_bytes() for path in (tmp_path / "expected").iterdir()}
+    images = load_images(tmp_path / "expected")
     assert len(images) == EXPORT_COUNTS[archive_name]
 
     cluster.resume_cluster()
@@ -66,12 +66,14 @@ def test_stored_cluster_opens_whole(archive_name, stored_cluster, tmp_path):
     assert describe_catalog(cluster) == expected_catalog
     cluster.run_command("volume", "attach", "clone", "--gateway", "gateway-0")
     verify_copies(cluster, images)
-    assert cluster.get_status()["upgrade"]["cluster_version"] == 2
-    cluster.finalize_upgrade()
-    cluster.kill_processes(*cluster.get_pids())
-    cluster.resume_cluster()
-    cluster.wait_until_healthy()
-    verify_copies(cluster, images)
+    upgrade = cluster.get_status()["upgrade"]
+    assert upgrade["cluster_version"] == (4 if archive_name == "version-4.tar.xz" else 2)
+    if upgrade["cluster_version"] < NEWEST_VERSION:
+        cluster.finalize_upgrade()
+        cluster.kill_processes(*cluster.get_pids())
+        cluster.resume_cluster()
+        cluster.wait_until_healthy()
+        verify_copies(cluster, images)
     if archive_name != "version-1.tar.xz":
         cluster.run_command(*RECORDED_COMMAND)
         assert_failure(cluster.run_command(
