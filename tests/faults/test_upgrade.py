@@ -6,6 +6,8 @@ import os
 import shutil
 import subprocess
 import time
+from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
@@ -14,7 +16,8 @@ from faults.continuous import make_recorder
 from faults.history import DISCONNECTED, OK, Request, load_history
 from faults.injector import FaultInjector
 from faults.test_lifecycle import is_ok_to_stop, stop_process
-from support.cluster import BINARY, MIB, OLD_BINARY, assert_failure, run_program, wait_until
+from support.cluster import (BINARY, MIB, NEWEST_VERSION, OLD_BINARY, RELEASE_0_3_BINARY, Cluster,
+                             assert_failure, run_program, wait_until)
 from support.spares import wait_for_spares
 
 OLD_SOFTWARE = {"release": "0.2.1", "supported_version": 2}
@@ -186,6 +189,60 @@ def test_cluster_upgrades_and_rolls_back_whole(make_cluster, tmp_path, roles):
     wait_for_spares(cluster, "red/disk")
 
 
+def back_up_and_restore(cluster: Cluster, binary: str, snapshot: str) -> None:
+    """Changes `disk`, and restores its incremental backup as the volume `snapshot`."""
+    cluster.write_export("disk", snapshot.encode() * 4096)
+    image = cluster.read_export("disk")
+    for command in (f"snapshot create disk@{snapshot}",
+                    f"backup create disk@{snapshot} --repository offsite",
+                    "backup prune disk --keep 1 --repository offsite",
+                    f"backup restore disk@{snapshot} {snapshot} --repository offsite",
+                    f"volume attach {snapshot} --gateway gateway-0"):
+        run_program(binary, "--config", cluster.config_path, *command.split())
+    cluster.assert_contents(snapshot, image)
+
+
+@pytest.mark.parametrize("cluster_version, roles", [
+    (2, ("gateway", "node", "manager", "worker")), (4, ("manager", "worker", "node", "gateway"))],
+    ids=["version-2", "version-4"])
+def test_release_0_3_upgrades_and_rolls_back(make_cluster: Callable[[], Cluster], tmp_path: Path,
+                                             cluster_version: int, roles: tuple[str, ...]) -> None:
+    cluster = make_cluster()
+    options = ["--tls", "--nodes", 4, "--capacity", "384MiB"]
+    if cluster_version == 2:
+        run_program(OLD_BINARY, "cluster", "up", cluster.directory, *options)
+        cluster.stop_cluster()
+        run_program(RELEASE_0_3_BINARY, "cluster", "up", cluster.directory)
+    else:
+        run_program(RELEASE_0_3_BINARY, "cluster", "up", cluster.directory, *options, "--encrypt")
+        (tmp_path / "offsite").mkdir()
+        cluster.run_command("repository", "add", "offsite", f"file://{tmp_path}/offsite")
+        cluster.create_attached_volume("disk", MIB)
+        cluster.write_export("disk", os.urandom(MIB))
+        back_up_and_restore(cluster, RELEASE_0_3_BINARY, "initial")
+
+    history_path = cluster.directory / "history.jsonl"
+    recorder = make_recorder(cluster, history_path, seed=1)
+    recorder.command = [RELEASE_0_3_BINARY, "--config", cluster.config_path]
+    restarter = RollingRestarter(cluster, recorder)
+    with recorder.record_load():
+        for index, binary in enumerate((BINARY, RELEASE_0_3_BINARY, BINARY)):
+            for name in list_daemons(cluster, *roles):
+                # At version 2, each node takes seconds, so only one of them rolls back.
+                if cluster_version == 4 or index == 0 or name.endswith("-0"):
+                    restarter.roll_daemon(name, binary)
+            assert cluster.get_status()["upgrade"]["cluster_version"] == cluster_version
+            if cluster_version == 4:
+                back_up_and_restore(cluster, binary, f"roll-{index}")
+        if cluster_version < NEWEST_VERSION:
+            cluster.finalize_upgrade()
+            recorder.wait_for_writes()
+        restarter.stopped_pids.add(cluster.get_pids()["gateway-0"])
+        FaultInjector(cluster, recorder, seed=1).kill_all_processes()
+    assert report_violations(history_path)
+    restarter.assert_no_failed_request(history_path)
+
+
 def hash_files(directory):
     return {path: hashlib.sha256(path.read_bytes()).hexdigest()
             for path in directory.iterdir() if path.is_file()}
@@ -209,7 +266,7 @@ def test_old_release_blocks_the_rise_and_is_refused_after_it(start_old_cluster, 
     run_old_command(cluster, "volume", "attach", "imported", "--gateway", "gateway-1")
     cluster.assert_contents("imported", image, gateway="gateway-1")
     assert get_software(cluster, "gateway-1") == OLD_SOFTWARE
-    assert get_software(cluster, "node-0")["supported_version"] == 4
+    assert get_software(cluster, "node-0")["supported_version"] == NEWEST_VERSION
     assert_failure(cluster.run_command("upgrade", "finalize", check=False),
                    "gateways run an older release: gateway-1")
     replace_binary(cluster, "gateway-1", BINARY)
