@@ -66,8 +66,11 @@ TEST(GoldenTest, Protobuf) {
   expect_equal_examples(golden, actual);
 }
 
+// A peer of version 1 may ignore the fields of reload-1.1.txt.
 TEST(GoldenTest, ReloadVersion1) {
-  expect_equal_examples(read_golden_file("reload-1.txt"), make_reload_examples());
+  Examples golden = read_golden_file("reload-1.txt");
+  golden.merge(read_golden_file("reload-1.1.txt"));
+  expect_equal_examples(golden, make_reload_examples());
 }
 
 TEST(GoldenTest, RemovedProtobufFieldMustBeReserved) {
