@@ -17,8 +17,8 @@ struct RequiredField {
   bool is_missing;
 };
 
-// Runs at most one call for each object. A call that its client has abandoned runs to its end, so
-// the object's next call cannot overtake it. Thread-safe.
+// Runs at most one call for each object. A call that its client has abandoned still awaits the
+// step that it has begun, so the object's next call cannot overtake it. Thread-safe.
 class CallGuard {
  public:
   // Fails with INVALID_ARGUMENT for a missing field, and with ABORTED while another call for

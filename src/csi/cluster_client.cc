@@ -1,6 +1,7 @@
 #include "csi/cluster_client.h"
 
 #include <algorithm>
+#include <chrono>
 #include <future>
 #include <memory>
 #include <utility>
@@ -10,13 +11,19 @@
 
 namespace steadydisk::csi {
 
+// After a pause of the process, IsCancelled() can lag behind the deadline.
+bool ClusterClient::is_cancelled() const {
+  return context_.IsCancelled() || std::chrono::system_clock::now() >= context_.deadline();
+}
+
 CallResult<proto::AdminReply> ClusterClient::send_request(proto::AdminRequest request) {
   const auto promise = std::make_shared<std::promise<Result<proto::AdminReply>>>();
   std::future<Result<proto::AdminReply>> future = promise->get_future();
-  loop_.post([this, promise, request = std::move(request)]() mutable {
-    client_.send_request(std::move(request), [promise](Result<proto::AdminReply> reply) {
-      promise->set_value(std::move(reply));
-    });
+  connection_.loop.post([this, promise, request = std::move(request)]() mutable {
+    connection_.client.send_request(
+        std::move(request),
+        [promise](Result<proto::AdminReply> reply) { promise->set_value(std::move(reply)); },
+        [this] { return is_cancelled(); });
   });
   return convert_result(future.get());
 }

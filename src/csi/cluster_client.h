@@ -1,8 +1,10 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <grpcpp/server_context.h>
 
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "admin/admin_client.h"
@@ -17,16 +19,28 @@ struct VolumeView {
   uint64_t revision = 0;
 };
 
-// Sends administrative requests from gRPC's threads over one connection. Each method blocks, and
-// is thread-safe.
+// The connection to the managers that all calls share.
+struct ClusterConnection {
+  // Call on the thread of `event_loop`, which does not run after the connection's destruction.
+  ClusterConnection(UringEventLoop& event_loop, Runtime runtime,
+                    std::vector<std::string> manager_addresses)
+      : loop(event_loop), client(runtime, std::move(manager_addresses)) {}
+
+  UringEventLoop& loop;
+  AdminClient client;
+};
+
+// Sends the administrative requests of one gRPC call, from that call's thread. Each method blocks.
+// It sends nothing once the call is cancelled, and fails with UNAVAILABLE instead: a revision that
+// was read after the caller had left would order a change after the caller's later calls.
 class ClusterClient {
  public:
   static constexpr uint32_t kMaxPageSize = 1000;
 
-  // Call on the thread of `loop`, which does not run after the client's destruction.
-  ClusterClient(UringEventLoop& loop, Runtime runtime, std::vector<std::string> manager_addresses)
-      : loop_(loop), client_(runtime, std::move(manager_addresses)) {}
+  ClusterClient(ClusterConnection& connection, const grpc::ServerContext& context)
+      : connection_(connection), context_(context) {}
 
+  bool is_cancelled() const;
   CallResult<proto::AdminReply> send_request(proto::AdminRequest request);
   // Fails with FAILED_PRECONDITION if it would undo a change since `volume` was read.
   CallResult<proto::AdminReply> change_volume(const VolumeView& volume,
@@ -44,8 +58,8 @@ class ClusterClient {
                                absl::FunctionRef<bool(const proto::SnapshotInfo&)> visit);
 
  private:
-  UringEventLoop& loop_;
-  AdminClient client_;
+  ClusterConnection& connection_;
+  const grpc::ServerContext& context_;
 };
 
 }  // namespace steadydisk::csi

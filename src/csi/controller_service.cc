@@ -56,8 +56,8 @@ bool add_to_page(const auto& info, const auto& request, auto& response) {
 
 class ControllerService final : public spec::Controller::Service {
  public:
-  ControllerService(ClusterClient& cluster, const std::string& tenant)
-      : cluster_(cluster), provisioner_(cluster, tenant) {}
+  ControllerService(ClusterConnection& connection, std::string tenant)
+      : connection_(connection), tenant_(std::move(tenant)) {}
 
   Status ControllerGetCapabilities(ServerContext* /*context*/, const spec::Empty* /*request*/,
                                    spec::ControllerGetCapabilitiesResponse* response) override {
@@ -71,10 +71,11 @@ class ControllerService final : public spec::Controller::Service {
     return Status::OK;
   }
 
-  Status GetCapacity(ServerContext* /*context*/, const spec::GetCapacityRequest* request,
+  Status GetCapacity(ServerContext* context, const spec::GetCapacityRequest* request,
                      spec::GetCapacityResponse* response) override {
-    return guard_.run_call("GetCapacity", "", {},
-                           [&] { return get_capacity(*request, *response); });
+    return guard_.run_call("GetCapacity", "", {}, [&] {
+      return get_capacity(make_client(*context), *request, *response);
+    });
   }
 
   Status CreateVolume(ServerContext* context, const spec::CreateVolumeRequest* request,
@@ -83,114 +84,125 @@ class ControllerService final : public spec::Controller::Service {
                            {{"name", request->name().empty()},
                             {"volume_capabilities", request->volume_capabilities().empty()}},
                            [&] {
-                             return provisioner_.create_volume(*context, *request,
-                                                               *response->mutable_volume());
+                             return make_provisioner(*context).create_volume(
+                                 *request, *response->mutable_volume());
                            });
   }
 
-  Status DeleteVolume(ServerContext* /*context*/, const spec::DeleteVolumeRequest* request,
+  Status DeleteVolume(ServerContext* context, const spec::DeleteVolumeRequest* request,
                       spec::Empty* /*response*/) override {
     const std::string& id = request->volume_id();
     return guard_.run_call("DeleteVolume", id, {{"volume_id", id.empty()}},
-                           [&] { return provisioner_.delete_volume(id); });
+                           [&] { return make_provisioner(*context).delete_volume(id); });
   }
 
-  Status ListVolumes(ServerContext* /*context*/, const spec::ListVolumesRequest* request,
+  Status ListVolumes(ServerContext* context, const spec::ListVolumesRequest* request,
                      spec::ListVolumesResponse* response) override {
     const auto visit = [&](const auto& info) { return add_to_page(info, *request, *response); };
     return guard_.run_call("ListVolumes", "", {}, [&] {
       return parse_page_token(*request).and_then([&](const std::string& first_name) {
-        return cluster_.visit_volumes(first_name, get_page_size(*request) + 1, visit);
+        return make_client(*context).visit_volumes(first_name, get_page_size(*request) + 1, visit);
       });
     });
   }
 
-  Status ValidateVolumeCapabilities(ServerContext* /*context*/,
+  Status ValidateVolumeCapabilities(ServerContext* context,
                                     const spec::ValidateVolumeCapabilitiesRequest* request,
                                     spec::ValidateVolumeCapabilitiesResponse* response) override {
-    return guard_.run_call("ValidateVolumeCapabilities", "",
-                           {{"volume_id", request->volume_id().empty()},
-                            {"volume_capabilities", request->volume_capabilities().empty()}},
-                           [&] { return validate_capabilities(*request, *response); });
+    return guard_.run_call(
+        "ValidateVolumeCapabilities", "",
+        {{"volume_id", request->volume_id().empty()},
+         {"volume_capabilities", request->volume_capabilities().empty()}},
+        [&] { return validate_capabilities(make_provisioner(*context), *request, *response); });
   }
 
-  Status ControllerExpandVolume(ServerContext* /*context*/,
+  Status ControllerExpandVolume(ServerContext* context,
                                 const spec::ControllerExpandVolumeRequest* request,
                                 spec::ControllerExpandVolumeResponse* response) override {
     const std::string& id = request->volume_id();
     return guard_.run_call(
         "ControllerExpandVolume", id,
         {{"volume_id", id.empty()}, {"capacity_range", !request->has_capacity_range()}}, [&] {
-          return provisioner_.get_visible_volume(id).and_then(
-              [&](const VolumeView& volume) { return expand_volume(volume, *request, *response); });
+          return make_provisioner(*context).get_visible_volume(id).and_then(
+              [&](const VolumeView& volume) {
+                return expand_volume(make_client(*context), volume, *request, *response);
+              });
         });
   }
 
-  Status ControllerPublishVolume(ServerContext* /*context*/,
+  Status ControllerPublishVolume(ServerContext* context,
                                  const spec::ControllerPublishVolumeRequest* request,
                                  spec::ControllerPublishVolumeResponse* response) override {
     const std::string& id = request->volume_id();
-    return guard_.run_call("ControllerPublishVolume", id,
-                           {{"volume_id", id.empty()}, {"node_id", request->node_id().empty()}},
-                           [&] {
-                             return check_capability(request->volume_capability(),
-                                                     allows_migration(request->volume_context()))
-                                 .and_then([&] { return provisioner_.get_visible_volume(id); })
-                                 .and_then([&](const auto& volume) {
-                                   return publish_volume(cluster_, volume, *request);
-                                 })
-                                 .map([&](const std::string& name) {
-                                   (*response->mutable_publish_context())[kExportKey] = name;
-                                 });
-                           });
+    return guard_.run_call(
+        "ControllerPublishVolume", id,
+        {{"volume_id", id.empty()}, {"node_id", request->node_id().empty()}}, [&] {
+          return check_capability(request->volume_capability(),
+                                  allows_migration(request->volume_context()))
+              .and_then([&] { return make_provisioner(*context).get_visible_volume(id); })
+              .and_then([&](const auto& volume) {
+                return publish_volume(make_client(*context), volume, *request);
+              })
+              .map([&](const std::string& name) {
+                (*response->mutable_publish_context())[kExportKey] = name;
+              });
+        });
   }
 
-  Status ControllerUnpublishVolume(ServerContext* /*context*/,
+  Status ControllerUnpublishVolume(ServerContext* context,
                                    const spec::ControllerUnpublishVolumeRequest* request,
                                    spec::Empty* /*response*/) override {
     const std::string& id = request->volume_id();
     return guard_.run_call("ControllerUnpublishVolume", id, {{"volume_id", id.empty()}},
-                           [&] { return unpublish_volume(cluster_, *request); });
+                           [&] { return unpublish_volume(make_client(*context), *request); });
   }
 
-  Status CreateSnapshot(ServerContext* /*context*/, const spec::CreateSnapshotRequest* request,
+  Status CreateSnapshot(ServerContext* context, const spec::CreateSnapshotRequest* request,
                         spec::CreateSnapshotResponse* response) override {
-    return guard_.run_call(
-        "CreateSnapshot", "snapshot name " + request->name(),
-        {{"name", request->name().empty()},
-         {"source_volume_id", request->source_volume_id().empty()}},
-        [&] { return provisioner_.create_snapshot(*request, *response->mutable_snapshot()); });
+    return guard_.run_call("CreateSnapshot", "snapshot name " + request->name(),
+                           {{"name", request->name().empty()},
+                            {"source_volume_id", request->source_volume_id().empty()}},
+                           [&] {
+                             return make_provisioner(*context).create_snapshot(
+                                 *request, *response->mutable_snapshot());
+                           });
   }
 
-  Status DeleteSnapshot(ServerContext* /*context*/, const spec::DeleteSnapshotRequest* request,
+  Status DeleteSnapshot(ServerContext* context, const spec::DeleteSnapshotRequest* request,
                         spec::Empty* /*response*/) override {
     const std::string& id = request->snapshot_id();
     return guard_.run_call("DeleteSnapshot", id, {{"snapshot_id", id.empty()}},
-                           [&] { return provisioner_.delete_snapshot(id); });
+                           [&] { return make_provisioner(*context).delete_snapshot(id); });
   }
 
-  Status ListSnapshots(ServerContext* /*context*/, const spec::ListSnapshotsRequest* request,
+  Status ListSnapshots(ServerContext* context, const spec::ListSnapshotsRequest* request,
                        spec::ListSnapshotsResponse* response) override {
     return guard_.run_call("ListSnapshots", "", {}, [&] {
       const CallResult<> listed =
           parse_page_token(*request).and_then([&](const std::string& first_name) {
-            return list_snapshots(first_name, *request, *response);
+            return list_snapshots(make_client(*context), first_name, *request, *response);
           });
       if (has_code(listed, grpc::NOT_FOUND)) {
         response->Clear();
         return CallResult<>();
       }
-      return listed.and_then([&] { return resolve_source_volumes(*response); });
+      return listed.and_then(
+          [&] { return resolve_source_volumes(make_client(*context), *response); });
     });
   }
 
  private:
-  CallResult<> get_capacity(const spec::GetCapacityRequest& request,
-                            spec::GetCapacityResponse& response) {
+  ClusterClient make_client(const ServerContext& context) const { return {connection_, context}; }
+  Provisioner make_provisioner(const ServerContext& context) const {
+    return {make_client(context), tenant_};
+  }
+
+  static CallResult<> get_capacity(ClusterClient cluster, const spec::GetCapacityRequest& request,
+                                   spec::GetCapacityResponse& response) {
     proto::AdminRequest query;
     query.mutable_get_capacity();
     return check_parameters(request.parameters(), /*is_for_volume=*/true)
-        .and_then([&] { return cluster_.send_request(std::move(query)); })
+        .and_then([&] { return cluster.send_request(std::move(query)); })
         .map([&](const proto::AdminReply& reply) {
           const proto::Capacity& capacity = reply.capacity();
           response.set_available_capacity(static_cast<int64_t>(capacity.available_bytes()));
@@ -199,8 +211,9 @@ class ControllerService final : public spec::Controller::Service {
         });
   }
 
-  CallResult<> validate_capabilities(const spec::ValidateVolumeCapabilitiesRequest& request,
-                                     spec::ValidateVolumeCapabilitiesResponse& response) {
+  static CallResult<> validate_capabilities(Provisioner provisioner,
+                                            const spec::ValidateVolumeCapabilitiesRequest& request,
+                                            spec::ValidateVolumeCapabilitiesResponse& response) {
     CallResult<> supported =
         check_parameters(request.parameters(), /*is_for_volume=*/true).and_then([&] {
           return check_capabilities(request.volume_capabilities(),
@@ -210,7 +223,7 @@ class ControllerService final : public spec::Controller::Service {
     if (has_code(supported, grpc::INVALID_ARGUMENT)) {
       return supported;
     }
-    return provisioner_.get_visible_volume(request.volume_id()).map([&](const VolumeView&) {
+    return provisioner.get_visible_volume(request.volume_id()).map([&](const VolumeView&) {
       if (!supported) {
         response.set_message(supported.error().error_message());
         return;
@@ -223,9 +236,9 @@ class ControllerService final : public spec::Controller::Service {
     });
   }
 
-  CallResult<> expand_volume(const VolumeView& volume,
-                             const spec::ControllerExpandVolumeRequest& request,
-                             spec::ControllerExpandVolumeResponse& response) {
+  static CallResult<> expand_volume(ClusterClient cluster, const VolumeView& volume,
+                                    const spec::ControllerExpandVolumeRequest& request,
+                                    spec::ControllerExpandVolumeResponse& response) {
     return check_expansion_capability(request)
         .and_then([&] { return select_size(request.capacity_range(), volume.info.size_bytes()); })
         .and_then([&](uint64_t size_bytes) -> CallResult<> {
@@ -237,22 +250,22 @@ class ControllerService final : public spec::Controller::Service {
           proto::AdminRequest resize;
           resize.mutable_resize_volume()->set_name(volume.info.name());
           resize.mutable_resize_volume()->set_size_bytes(size_bytes);
-          return cluster_.change_volume(volume, std::move(resize)).map([](const auto&) {});
+          return cluster.change_volume(volume, std::move(resize)).map([](const auto&) {});
         });
   }
 
-  CallResult<> list_snapshots(const std::string& first_name,
-                              const spec::ListSnapshotsRequest& request,
-                              spec::ListSnapshotsResponse& response) {
+  static CallResult<> list_snapshots(ClusterClient cluster, const std::string& first_name,
+                                     const spec::ListSnapshotsRequest& request,
+                                     spec::ListSnapshotsResponse& response) {
     const ObjectId source = parse_object_id(request.source_volume_id());
     if (source.catalog_id) {
-      if (const auto volume = cluster_.get_volume(request.source_volume_id()); !volume) {
+      if (const auto volume = cluster.get_volume(request.source_volume_id()); !volume) {
         return tl::unexpected(volume.error());
       }
     }
     const auto visit = [&](const auto& info) { return add_to_page(info, request, response); };
     if (!request.snapshot_id().empty()) {
-      return cluster_.get_snapshot(request.snapshot_id()).map([&](const proto::SnapshotInfo& info) {
+      return cluster.get_snapshot(request.snapshot_id()).map([&](const proto::SnapshotInfo& info) {
         if (source.name.empty() || source.name == info.volume()) {
           visit(info);
         }
@@ -261,17 +274,18 @@ class ControllerService final : public spec::Controller::Service {
     proto::ListSnapshots selection;
     selection.set_volume(source.name);
     selection.mutable_page()->set_token(first_name);
-    return cluster_.visit_snapshots(selection, visit);
+    return cluster.visit_snapshots(selection, visit);
   }
 
   // The name remains for another tenant's volume, and for one that was deleted since the listing.
-  CallResult<> resolve_source_volumes(spec::ListSnapshotsResponse& response) {
+  static CallResult<> resolve_source_volumes(ClusterClient cluster,
+                                             spec::ListSnapshotsResponse& response) {
     std::string name;
     std::string id;
     for (spec::ListSnapshotsResponse::Entry& entry : *response.mutable_entries()) {
       if (entry.snapshot().source_volume_id() != name) {
         name = entry.snapshot().source_volume_id();
-        const CallResult<VolumeView> volume = cluster_.get_volume(name);
+        const CallResult<VolumeView> volume = cluster.get_volume(name);
         if (!volume && !has_code(volume, grpc::NOT_FOUND) &&
             !has_code(volume, grpc::PERMISSION_DENIED)) {
           return tl::unexpected(volume.error());
@@ -283,16 +297,16 @@ class ControllerService final : public spec::Controller::Service {
     return {};
   }
 
-  ClusterClient& cluster_;
-  Provisioner provisioner_;
+  ClusterConnection& connection_;
+  std::string tenant_;
   CallGuard guard_;
 };
 
 }  // namespace
 
-std::unique_ptr<grpc::Service> make_controller_service(ClusterClient& cluster,
+std::unique_ptr<grpc::Service> make_controller_service(ClusterConnection& connection,
                                                        const std::string& tenant) {
-  return std::make_unique<ControllerService>(cluster, tenant);
+  return std::make_unique<ControllerService>(connection, tenant);
 }
 
 }  // namespace steadydisk::csi

@@ -7,14 +7,17 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <fstream>
 #include <system_error>
@@ -46,9 +49,9 @@ Result<ProgramResult> run_program(const std::vector<std::string>& command) {
 }
 
 // The error omits the arguments, because mount flags may be secret.
-Result<> run_checked(const std::vector<std::string>& command) {
+Result<> run_checked(const std::vector<std::string>& command, int max_exit_code = 0) {
   return run_program(command).and_then([&](const ProgramResult& result) -> Result<> {
-    if (result.exit_code != 0) {
+    if (result.exit_code < 0 || result.exit_code > max_exit_code) {
       return make_error(ErrorCode::kIoError, "{} has failed with exit_code={}: {}", command[0],
                         result.exit_code, result.output);
     }
@@ -76,6 +79,30 @@ Result<bool> is_device_blank(const std::string& device_path) {
   return run_program({"blkid", "--probe", device_path}).map([](const ProgramResult& result) {
     return result.exit_code == kNoSignatureExitCode;
   });
+}
+
+// Without a journal, which mkfs.ext4 omits below 8 MiB, a crash leaves the blocks and inodes of
+// synchronized files marked as free. e2fsck skips a file system that is clean.
+Result<> repair_file_system(const std::string& device_path) {
+  constexpr int kCorrectedExitCode = 1;
+  // ext4's superblock is little-endian.
+  constexpr off_t kSuperblockOffset = 1024;
+  constexpr size_t kMagicOffset = 0x38;
+  constexpr size_t kCompatibleFeaturesOffset = 0x5c;
+  constexpr uint8_t kJournalFeature = 0x4;
+  std::array<uint8_t, 1024> superblock{};
+  if (const FileDescriptor device(open(device_path.c_str(), O_RDONLY | O_CLOEXEC));
+      pread(device.get(), superblock.data(), superblock.size(), kSuperblockOffset) !=
+      std::ssize(superblock)) {
+    return make_error(ErrorCode::kIoError, "cannot read the superblock of {}", device_path);
+  }
+  // e2fsck could revive an earlier file system's backup superblock. The mount fails instead.
+  if ((superblock[kMagicOffset] | superblock[kMagicOffset + 1] << 8) != EXT4_SUPER_MAGIC) {
+    return {};
+  }
+  // Without a journal, an ordinary crash also leaves damage that -p does not repair.
+  const bool has_journal = (superblock[kCompatibleFeaturesOffset] & kJournalFeature) != 0;
+  return run_checked({"e2fsck", has_journal ? "-p" : "-y", device_path}, kCorrectedExitCode);
 }
 
 Result<> check_no_mount_point(const fs::path& path) {
@@ -129,17 +156,19 @@ Result<> mount_file_system(const std::string& device_path, const fs::path& path,
   // By default ext4 continues after an error, although a device can return after a timeout.
   const std::string options =
       absl::StrCat("errors=remount-ro", flags.empty() ? "" : ",", absl::StrJoin(flags, ","));
-  const bool is_read_only = is_for_reader || absl::StrContains(options + ",", ",ro,");
+  const bool has_read_only_flag = absl::StrContains(options + ",", ",ro,");
   return check_no_mount_point(path)
       .and_then([&] { return is_device_blank(device_path); })
       .and_then([&](bool is_blank) -> Result<> {
-        if (is_blank && is_read_only) {
+        if (is_blank && (is_for_reader || has_read_only_flag)) {
           return make_error(ErrorCode::kFailedPrecondition,
                             "{} is blank, and a read-only request does not format it", device_path);
         }
-        return is_blank ? run_checked({"mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-E",
-                                       "nodiscard", device_path})
-                        : Result<>();
+        if (is_blank) {
+          return run_checked(
+              {"mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-E", "nodiscard", device_path});
+        }
+        return has_read_only_flag ? Result<>() : repair_file_system(device_path);
       })
       .and_then([&] {
         return run_checked({"mount", "-t", "ext4", "-o", options, device_path, path});
@@ -147,7 +176,13 @@ Result<> mount_file_system(const std::string& device_path, const fs::path& path,
 }
 
 Result<> grow_file_system(const std::string& device_path) {
-  return run_checked({"resize2fs", device_path});
+  return run_checked({"resize2fs", device_path}).and_then([&]() -> Result<> {
+    // Without a journal, a file's fsync does not save the superblock that covers its new blocks.
+    if (fsync(FileDescriptor(open(device_path.c_str(), O_RDONLY | O_CLOEXEC)).get()) != 0) {
+      return make_system_error(errno, "synchronize", device_path);
+    }
+    return {};
+  });
 }
 
 Result<> bind_path(const fs::path& source, const fs::path& target, bool is_read_only) {

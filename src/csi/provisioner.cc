@@ -27,6 +27,8 @@ constexpr size_t kMaxPlainNameBytes = 45;
 // A name rarely has more than one generation, and the page must also show the next name.
 constexpr uint32_t kLookupPageSize = 2;
 constexpr Duration kCopyPollInterval = 100ms;
+// mkfs.ext4 omits the journal of a smaller volume, and an expansion adds none.
+constexpr uint64_t kMinJournaledBytes = uint64_t{8} << 20;
 
 // The result has no period. Only a hash begins with an underscore.
 std::string encode_name(const std::string& name) {
@@ -76,6 +78,15 @@ proto::SnapshotName parse_snapshot_id(const std::string& id) {
   return name;
 }
 
+uint64_t reserve_journal_space(const spec::CreateVolumeRequest& request, uint64_t size_bytes) {
+  const bool is_formatted =
+      !request.has_volume_content_source() &&
+      std::ranges::any_of(request.volume_capabilities(), &spec::VolumeCapability::has_mount);
+  return is_formatted && is_in_range(request.capacity_range(), kMinJournaledBytes)
+             ? std::max(size_bytes, kMinJournaledBytes)
+             : size_bytes;
+}
+
 void discard_reply(const proto::AdminReply& /*reply*/) {}
 
 }  // namespace
@@ -122,8 +133,7 @@ CallResult<VolumeView> Provisioner::get_visible_volume(const std::string& id) {
   return volume;
 }
 
-CallResult<> Provisioner::create_volume(const grpc::ServerContext& context,
-                                        const spec::CreateVolumeRequest& request,
+CallResult<> Provisioner::create_volume(const spec::CreateVolumeRequest& request,
                                         spec::Volume& volume) {
   return check_parameters(request.parameters(), /*is_for_volume=*/true)
       .and_then([&] {
@@ -141,7 +151,7 @@ CallResult<> Provisioner::create_volume(const grpc::ServerContext& context,
         if (!request.volume_content_source().has_volume()) {
           return {};
         }
-        return wait_for_copy(context, get_object_id(info)).and_then([&] {
+        return wait_for_copy(get_object_id(info)).and_then([&] {
           return delete_snapshot(get_clone_snapshot_id(request));
         });
       })
@@ -222,8 +232,8 @@ CallResult<std::optional<proto::SnapshotInfo>> Provisioner::prepare_source(
   return cluster_.get_volume(source.volume().volume_id())
       .and_then([&](const VolumeView&) { return delete_snapshot(id); })
       .and_then([&] { return get_visible_volume(source.volume().volume_id()); })
-      .and_then([&](const VolumeView&) {
-        return take_snapshot(source.volume().volume_id(), parse_snapshot_id(id).snapshot());
+      .and_then([&](const VolumeView& volume) {
+        return take_snapshot(volume, parse_snapshot_id(id).snapshot());
       });
 }
 
@@ -235,6 +245,7 @@ CallResult<proto::VolumeInfo> Provisioner::add_volume(const spec::CreateVolumeRe
   }
   CallResult<proto::VolumeInfo> volume =
       select_size(request.capacity_range(), *source ? (*source)->size_bytes() : 0)
+          .map([&](uint64_t size_bytes) { return reserve_journal_space(request, size_bytes); })
           .and_then([&](uint64_t size_bytes) {
             proto::AdminRequest creation;
             proto::CreateVolumes& body = *creation.mutable_create_volumes();
@@ -263,7 +274,7 @@ CallResult<proto::VolumeInfo> Provisioner::add_volume(const spec::CreateVolumeRe
   return volume;
 }
 
-CallResult<> Provisioner::wait_for_copy(const grpc::ServerContext& context, const std::string& id) {
+CallResult<> Provisioner::wait_for_copy(const std::string& id) {
   for (;; std::this_thread::sleep_for(kCopyPollInterval)) {
     const CallResult<VolumeView> volume = cluster_.get_volume(id);
     if (!volume) {
@@ -273,7 +284,7 @@ CallResult<> Provisioner::wait_for_copy(const grpc::ServerContext& context, cons
     if (copy.operation() != "clone") {
       return {};
     }
-    if (context.IsCancelled()) {
+    if (cluster_.is_cancelled()) {
       return make_call_error(grpc::UNAVAILABLE, "volume '{}' has copied {} of {} bytes {}", id,
                              copy.done_bytes(), copy.total_bytes(), copy.stall_cause());
     }
@@ -369,32 +380,38 @@ CallResult<> Provisioner::create_snapshot(const spec::CreateSnapshotRequest& req
   };
   return check_parameters(request.parameters(), /*is_for_volume=*/false)
       .and_then([&] { return cluster_.visit_snapshots(selection, visit); })
-      .and_then([&]() -> CallResult<> {
+      .and_then([&]() -> CallResult<VolumeView> {
         if (existing_volume.empty()) {
-          return get_visible_volume(volume_id).map([](const VolumeView&) {});
+          return get_visible_volume(volume_id);
         }
         if (existing_volume != volume_name) {
           return make_call_error(grpc::ALREADY_EXISTS, "snapshot '{}' exists for volume '{}'",
                                  request.name(), existing_volume);
         }
-        return cluster_.get_volume(volume_id).map([](const VolumeView&) {});
+        return cluster_.get_volume(volume_id);
       })
-      .and_then([&] { return take_snapshot(volume_id, selection.snapshot()); })
+      .and_then(
+          [&](const VolumeView& volume) { return take_snapshot(volume, selection.snapshot()); })
       .map([&](const proto::SnapshotInfo& info) { snapshot = describe_snapshot(info, volume_id); });
 }
 
-CallResult<proto::SnapshotInfo> Provisioner::take_snapshot(const std::string& volume_id,
+CallResult<proto::SnapshotInfo> Provisioner::take_snapshot(const VolumeView& volume,
                                                            const std::string& name) {
-  const std::string id = parse_object_id(volume_id).name + "@" + name;
+  const std::string id = volume.info.name() + "@" + name;
   proto::AdminRequest request;
   *request.mutable_create_snapshots()->add_names() = parse_snapshot_id(id);
   request.mutable_create_snapshots()->set_if_not_exists(true);
-  return cluster_.send_request(std::move(request))
-      .and_then([&](const proto::AdminReply&) { return cluster_.get_snapshot(id); })
-      .and_then([&](const proto::SnapshotInfo& snapshot) {
-        // The request names the volume, which another call may have replaced meanwhile.
-        return cluster_.get_volume(volume_id).map([&](const VolumeView&) { return snapshot; });
+  const CallResult<proto::SnapshotInfo> snapshot =
+      cluster_.change_volume(volume, std::move(request)).and_then([&](const proto::AdminReply&) {
+        return cluster_.get_snapshot(id);
       });
+  if (!snapshot && !has_code(snapshot, grpc::FAILED_PRECONDITION)) {
+    return tl::unexpected(snapshot.error());
+  }
+  // Both requests name the volume, which another call may have replaced meanwhile.
+  return cluster_.get_volume(get_object_id(volume.info)).and_then([&](const VolumeView&) {
+    return snapshot;
+  });
 }
 
 CallResult<> Provisioner::delete_snapshot(const std::string& id) {

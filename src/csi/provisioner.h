@@ -1,7 +1,5 @@
 #pragma once
 
-#include <grpcpp/server_context.h>
-
 #include <optional>
 #include <string>
 #include <utility>
@@ -16,19 +14,18 @@ namespace steadydisk::csi {
 inline constexpr size_t kMaxTenantNameBytes = 28;
 
 // Creates and deletes volumes and snapshots. All its state is in the catalog, in names and labels,
-// so a repeated call continues after any interruption. Thread-safe, for calls on distinct objects.
+// so a repeated call continues after any interruption. Each call has its own.
 //
 // A volume's name is [TENANT/]NAME.GENERATION, and a snapshot's is VOLUME@csi.NAME. The
 // cluster deletes no volume that has snapshots, so such a volume only gets a label that hides it,
 // and is deleted with its last snapshot. Meanwhile its NAME passes to the next generation.
 class Provisioner {
  public:
-  Provisioner(ClusterClient& cluster, const std::string& tenant)
+  Provisioner(ClusterClient cluster, const std::string& tenant)
       : cluster_(cluster), tenant_prefix_(tenant.empty() ? "" : tenant + "/") {}
 
-  // A clone of a volume returns after its copy, or fails once `context` is cancelled.
-  CallResult<> create_volume(const grpc::ServerContext& context,
-                             const spec::CreateVolumeRequest& request, spec::Volume& volume);
+  // A clone of a volume returns after its copy, or fails once the call is cancelled.
+  CallResult<> create_volume(const spec::CreateVolumeRequest& request, spec::Volume& volume);
   CallResult<> delete_volume(const std::string& id);
   CallResult<> create_snapshot(const spec::CreateSnapshotRequest& request,
                                spec::Snapshot& snapshot);
@@ -52,15 +49,14 @@ class Provisioner {
       const spec::CreateVolumeRequest& request);
   grpc::Status classify_failure(const spec::CreateVolumeRequest& request,
                                 const grpc::Status& error);
-  CallResult<> wait_for_copy(const grpc::ServerContext& context, const std::string& id);
-  CallResult<proto::SnapshotInfo> take_snapshot(const std::string& volume_id,
-                                                const std::string& name);
+  CallResult<> wait_for_copy(const std::string& id);
+  CallResult<proto::SnapshotInfo> take_snapshot(const VolumeView& volume, const std::string& name);
   // Deletes the volume with its scheduled snapshots, or hides it while it has snapshots of this
   // driver.
   CallResult<> release_volume(const VolumeView& volume);
   CallResult<> release_if_hidden(const std::string& id);
 
-  ClusterClient& cluster_;
+  ClusterClient cluster_;
   std::string tenant_prefix_;
 };
 

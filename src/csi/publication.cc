@@ -53,9 +53,16 @@ std::optional<proto::AdminRequest> plan_removal(const proto::VolumeInfo& volume,
   return request;
 }
 
+// A migration's end changes the attachment_id too.
+bool is_same_publication(const proto::VolumeInfo& earlier, const proto::VolumeInfo& later) {
+  return later.attachment_id() == earlier.attachment_id() ||
+         (!earlier.standby_gateway().empty() && later.gateway() == earlier.standby_gateway() &&
+          later.standby_gateway().empty());
+}
+
 }  // namespace
 
-CallResult<std::string> publish_volume(ClusterClient& cluster, const VolumeView& volume,
+CallResult<std::string> publish_volume(ClusterClient cluster, const VolumeView& volume,
                                        const spec::ControllerPublishVolumeRequest& request) {
   const proto::VolumeInfo& info = volume.info;
   const std::string& node_id = request.node_id();
@@ -88,14 +95,21 @@ CallResult<std::string> publish_volume(ClusterClient& cluster, const VolumeView&
       });
 }
 
-CallResult<> unpublish_volume(ClusterClient& cluster,
+CallResult<> unpublish_volume(ClusterClient cluster,
                               const spec::ControllerUnpublishVolumeRequest& request) {
   const auto deadline = std::chrono::steady_clock::now() + kUnpublishTimeout;
+  std::optional<proto::VolumeInfo> previous_info;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     const CallResult<VolumeView> volume = cluster.get_volume(request.volume_id());
     if (!volume) {
       return has_code(volume, grpc::NOT_FOUND) ? CallResult<>() : tl::unexpected(volume.error());
     }
+    if (previous_info && !is_same_publication(*previous_info, volume->info)) {
+      return make_call_error(grpc::ABORTED,
+                             "another call has replaced attachment_id={} of volume '{}'",
+                             previous_info->attachment_id(), request.volume_id());
+    }
+    previous_info = volume->info;
     CallResult<> result;
     if (std::optional<proto::AdminRequest> removal =
             plan_removal(volume->info, request.node_id())) {

@@ -106,7 +106,7 @@ Result<> CsiDaemon::run_daemon() const {
   if (!process) {
     return tl::unexpected(process.error());
   }
-  std::optional<csi::ClusterClient> cluster;
+  std::optional<csi::ClusterConnection> cluster;
   std::optional<csi::NbdNetlink> events;
   const csi::NbdDevices devices(nbd_socket, reconnect_timeout);
   Services services;

@@ -4,6 +4,7 @@ import contextlib
 import random
 import signal
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -14,6 +15,7 @@ from conftest import manage_cluster
 from support.cluster import MIB, assert_failure, connect_new_client, run_steadydisk, wait_until
 from support.csi import (BLOCK, FILE_SYSTEM, MIGRATION, SHARED_BLOCK, get_object_name,
                          make_capability, run_controller)
+from support.relay import Relay
 from support.tls import TlsCluster
 
 pytestmark = pytest.mark.xdist_group("csi_controller")
@@ -198,6 +200,75 @@ def test_call_is_aborted_while_an_abandoned_one_runs(secure, plugin):
     for method, fields in calls:
         wait_until(lambda: plugin.get_code(method, **fields) == "OK", f"{method} succeeds")
     secure.cluster.wait_until_healthy()
+
+
+@pytest.fixture
+def relayed_controller(secure, tenant):
+    """A second controller of the tenant, and the relay between it and the manager."""
+    with contextlib.ExitStack() as stack:
+        relay = Relay(stack, secure.manager_address)
+        path = secure.write_client_config(secure.issue_credential("provisioner", tenant))
+        relayed_path = path.with_suffix(".relayed.toml")
+        relayed_path.write_text(path.read_text().replace(secure.manager_address, relay.address))
+        controller = stack.enter_context(run_controller(relayed_path))
+        controller.call_method("ListVolumes")
+        yield controller, relay
+
+
+def test_expired_calls_do_not_undo_those_of_another_controller(
+        secure, plugin, connect_node, relayed_controller):
+    delayed, relay = relayed_controller
+    attached, detached = plugin.create_volume("a"), plugin.create_volume("b")
+    plugin.publish_volume(attached, "gateway-0")
+    relay.pause_forwarding()
+    for method, fields in [
+            ("ControllerUnpublishVolume", dict(volume_id=attached)),
+            ("ControllerPublishVolume", dict(volume_id=detached, volume_capability=BLOCK))]:
+        assert delayed.get_code(method, timeout=0.3, node_id="gateway-0",
+                                **fields) == "DEADLINE_EXCEEDED"
+    for volume in (attached, detached):
+        plugin.unpublish_volume(volume, "gateway-0")
+    handle = connect_node(attached)
+    relay.resume_forwarding()
+    for volume in (attached, detached):
+        wait_until(lambda: delayed.get_code(
+            "ControllerExpandVolume", volume_id=volume,
+            capacity_range={"required_bytes": MIB}) == "OK", "the expired call has ended")
+    handle.pwrite(bytes(512), 0)
+    assert not secure.cluster.query_json("volume", "show", get_object_name(detached))["gateway"]
+
+
+def test_delayed_unpublication_keeps_a_newer_attachment(make_cluster):
+    cluster = make_cluster()
+    cluster.start_cluster()
+    with contextlib.ExitStack() as stack:
+        manager_address, = tomllib.loads(cluster.config_path.read_text())["managers"]
+        relay = Relay(stack, manager_address)
+        relayed_path = cluster.directory / "relayed.toml"
+        relayed_path.write_text(f'managers = ["{relay.address}"]\n')
+        delayed, plugin = (stack.enter_context(run_controller(path))
+                           for path in (relayed_path, cluster.config_path))
+        volume = plugin.create_volume("a")
+        plugin.publish_volume(volume, "gateway-0")
+        relay.pause_pattern = b"a.0\x10\x01"  # DetachVolumes with force=true.
+        call = delayed.start_call("ControllerUnpublishVolume", volume_id=volume,
+                                  node_id="gateway-0")
+        wait_until(relay.is_paused, "the relay holds the detach")
+        plugin.unpublish_volume(volume, "gateway-0")
+        handle = connect_new_client(cluster.get_nbd_socket(),
+                                    plugin.publish_volume(volume, "gateway-0"))
+        relay.resume_forwarding()
+        assert call.code().name in ("ABORTED", "UNAVAILABLE")
+        handle.pwrite(bytes(512), 0)
+
+
+def test_file_system_volume_has_space_for_a_journal(plugin):
+    for name, capability, limit_bytes, expected_bytes in [
+            ("a", FILE_SYSTEM, 0, 8 * MIB), ("b", FILE_SYSTEM, 4 * MIB, MIB), ("c", BLOCK, 0, MIB)]:
+        assert plugin.call_twice(
+            "CreateVolume", name=name, volume_capabilities=[capability],
+            capacity_range={"required_bytes": MIB, "limit_bytes": limit_bytes},
+        ).volume.capacity_bytes == expected_bytes
 
 
 def test_clones_expansion_and_pages(secure, plugin, connect_node):

@@ -202,6 +202,24 @@ def test_file_system_is_staged_cloned_and_expanded(controller, node, attach_volu
         staged.unstage_volume()
 
 
+def test_file_system_without_a_journal_keeps_a_synchronized_file(controller, attach_volume):
+    volume = attach_volume(controller.create_volume("small", 4 * MIB), FILE_SYSTEM)
+    volume.stage_and_publish("a")
+    volume.run_command("yes saved | head -c 65536 >a/saved && sync a/saved a")
+    # A snapshot has what a crash of the node would leave.
+    clone = attach_volume(controller.create_volume(
+        "crashed", 4 * MIB, volume_content_source={"volume": {"volume_id": volume.id}}),
+        FILE_SYSTEM)
+    clone.stage_and_publish("a")
+    clone.run_command("for name in x y z; do yes other | head -c 65536 >a/$name || exit; done && "
+                      "sync -f a")
+    assert clone.run_command("dd if=a/saved bs=4096 count=15 iflag=direct status=none | uniq"
+                             ) == "saved"
+    for staged in (volume, clone):
+        staged.unpublish_target("a")
+        staged.unstage_volume()
+
+
 def test_block_volume_is_expanded_migrated_and_never_formatted(
         kubernetes, controller, node, attach_volume):
     volume_id = controller.create_volume("vm", 16 * MIB, parameters=MIGRATION)
