@@ -11,6 +11,7 @@
 #include "volume/block_device.h"
 #include "volume/change_source.h"
 #include "volume/export_lease.h"
+#include "volume/writer_order.h"
 
 // The interface between the gateway and its front ends, such as NBD.
 namespace steadydisk {
@@ -18,7 +19,11 @@ namespace steadydisk {
 struct PeerIdentity;
 
 // One client connection's handle on a volume or snapshot.
-class Volume : public BlockDevice, public ChangeSource, public ExportLease {};
+class Volume : public BlockDevice, public ChangeSource, public ExportLease {
+ public:
+  // Common to all handles of the export, and valid as long as this one.
+  virtual WriterOrder& get_writer_order() = 0;
+};
 
 class VolumeDirectory {
  public:

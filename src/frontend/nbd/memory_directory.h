@@ -26,6 +26,7 @@ class MemoryDirectory final : public VolumeDirectory {
     std::optional<Error> injected_error;
     size_t handle_count = 0;
     size_t request_count = 0;
+    WriterOrder writer_order;
   };
 
   MemoryDirectory(EventLoop& loop, size_t size) : loop_(loop) { state_.bytes.resize(size); }
@@ -52,6 +53,7 @@ class MemoryDirectory final : public VolumeDirectory {
     }
     ~Handle() override { --state_.handle_count; }
 
+    WriterOrder& get_writer_order() override { return state_.writer_order; }
     uint64_t get_size() const override { return state_.bytes.size(); }
     bool is_read_only() const override { return is_read_only_; }
 

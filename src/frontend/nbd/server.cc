@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
-#include <set>
 #include <utility>
 #include <vector>
 
@@ -19,8 +18,6 @@
 namespace steadydisk {
 namespace nbd {
 namespace {
-
-constexpr Duration kPredecessorPollInterval = 10ms;
 
 class Server final : public NbdServer {
  public:
@@ -107,9 +104,7 @@ class Server final : public NbdServer {
       }
       removed_ids.push_back(id);
       if (!session.is_remote() && session.is_drained()) {
-        proto::reload::NbdConnection& state = *transfer.add_nbd_connections();
-        state.set_awaits_older_connections(has_unsubmitted_predecessor(id));
-        session.export_connection(state, descriptors);
+        session.export_connection(*transfer.add_nbd_connections(), descriptors);
       }
     }
     for (const SessionId id : removed_ids) {
@@ -150,40 +145,17 @@ class Server final : public NbdServer {
     return dynamic_cast<TransferableListener&>(*endpoints_.front().listener);
   }
 
-  Session::Handlers make_handlers(SessionId id) {
-    return {.on_export_opened = [this, id] { register_writer(id); },
-            .is_mutation_allowed = [this, id] { return poll_predecessors(id); },
-            .on_first_mutation = [this, id] { close_older_remote_writers(id); },
-            .on_finished = [this, id] { close_session(id); }};
-  }
-
   Result<> import_connection(const proto::reload::NbdConnection& state,
                              reload::DescriptorList& descriptors) {
     auto connection = adopt_unix_connection(context_.loop,
                                             descriptors.take_descriptor(state.socket_descriptor()));
     return reopen_export(context_, state, connection->get_client_address()).map([&](Export target) {
       const SessionId id = next_session_id_++;
-      Session::Handlers handlers = make_handlers(id);
-      if (state.has_mutated()) {
-        handlers.on_first_mutation = nullptr;
-      }
-      sessions_.try_emplace(id, context_, std::move(connection), std::move(handlers),
-                            std::move(target), std::as_bytes(std::span(state.input())));
-      if (state.has_lease() && state.awaits_older_connections()) {
-        register_writer(id);
-      } else if (state.has_lease() && !state.is_read_only()) {
-        writers_.emplace(state.plain_name(), id);
-      }
+      sessions_.try_emplace(
+          id, context_, std::move(connection), [this, id] { close_session(id); }, std::move(target),
+          state);
       sessions_.at(id).resume_input();
     });
-  }
-
-  bool has_unsubmitted_predecessor(SessionId id) {
-    const auto entry = predecessors_.find(id);
-    return entry != predecessors_.end() && std::ranges::any_of(entry->second, [this](auto& input) {
-             const auto other = sessions_.find(input.first);
-             return other != sessions_.end() && !other->second.poll_input_submitted(input.second);
-           });
   }
 
   void accept_connection(std::unique_ptr<Connection> connection) {
@@ -194,81 +166,7 @@ class Server final : public NbdServer {
       return;
     }
     const SessionId id = next_session_id_++;
-    sessions_.try_emplace(id, context_, std::move(connection), make_handlers(id));
-  }
-
-  // A client that reconnects resends its unanswered writes. The originals may still be executing,
-  // or unread in the old socket ahead of its end-of-stream. Closing the old session here, before
-  // the new one reads a request, keeps them from overwriting later data. If the old one is still
-  // open, it may be another client's, so the new one's first write waits for those requests.
-  void register_writer(SessionId id) {
-    const Export& target = sessions_.at(id).get_export();
-    if (target.volume->is_read_only()) {
-      return;
-    }
-    auto writer = writers_.lower_bound({target.name, 0});
-    while (writer != writers_.end() && writer->first == target.name) {
-      const SessionId other_id = (writer++)->second;
-      if (sessions_.at(other_id).is_abandoned()) {
-        count_rare_path<"nbd.abandoned_connection">();
-        close_session(other_id);
-      } else if (const auto input = sessions_.at(other_id).find_unread_input()) {
-        predecessors_[id].emplace(other_id, *input);
-      }
-    }
-    writers_.emplace(target.name, id);
-  }
-
-  // Returns true once the session may write.
-  bool poll_predecessors(SessionId id) {
-    const auto entry = predecessors_.find(id);
-    if (entry == predecessors_.end()) {
-      return true;
-    }
-    std::map<SessionId, Session::UnreadInput>& inputs = entry->second;
-    for (auto input = inputs.begin(); input != inputs.end();) {
-      const auto other = sessions_.find(input->first);
-      bool has_ended =
-          other == sessions_.end() || other->second.poll_input_submitted(input->second);
-      if (!has_ended && other->second.is_waiting_for_client()) {
-        spdlog::warn("nbd: closing a stalled connection (export={}): a newer connection writes",
-                     other->second.get_export().name);
-        close_session(input->first);
-        has_ended = true;
-      }
-      input = has_ended ? inputs.erase(input) : std::next(input);
-    }
-    if (inputs.empty()) {
-      predecessors_.erase(entry);
-      return true;
-    }
-    waiting_ids_.insert(id);
-    if (!poll_timer_.is_pending()) {
-      poll_timer_.start(kPredecessorPollInterval, [this] { resume_waiting_sessions(); });
-    }
-    return false;
-  }
-
-  void resume_waiting_sessions() {
-    for (const SessionId id : std::exchange(waiting_ids_, {})) {
-      if (const auto session = sessions_.find(id); session != sessions_.end()) {
-        session->second.resume_input();
-      }
-    }
-  }
-
-  // Over TCP the server may never hear that a client has closed its old connection. Waiting for the
-  // first write lets a tool inspect an export that is in use.
-  void close_older_remote_writers(SessionId id) {
-    const std::string& name = sessions_.at(id).get_export().name;
-    auto writer = writers_.lower_bound({name, 0});
-    while (writer != writers_.end() && *writer < std::pair(name, id)) {
-      const SessionId other_id = (writer++)->second;
-      if (sessions_.at(other_id).is_remote()) {
-        spdlog::info("nbd: closing a TCP connection (export={}): a newer connection writes", name);
-        close_session(other_id);
-      }
-    }
+    sessions_.try_emplace(id, context_, std::move(connection), [this, id] { close_session(id); });
   }
 
   void close_stalled_sessions() {
@@ -283,22 +181,13 @@ class Server final : public NbdServer {
     }
   }
 
-  void close_session(SessionId id) {
-    writers_.erase({sessions_.at(id).get_export().name, id});
-    predecessors_.erase(id);
-    sessions_.erase(id);
-  }
+  void close_session(SessionId id) { sessions_.erase(id); }
 
   NbdLimits limits_;
   MemoryBudget budget_;
   Session::Context context_;
   SessionId next_session_id_ = 1;
   std::map<SessionId, Session> sessions_;
-  std::set<std::pair<std::string, SessionId>> writers_;  // By export name.
-  // The older connections whose input must precede a session's first write.
-  std::map<SessionId, std::map<SessionId, Session::UnreadInput>> predecessors_;
-  std::set<SessionId> waiting_ids_;
-  Timer poll_timer_{context_.loop};
   std::vector<Endpoint> endpoints_;
 };
 

@@ -272,6 +272,55 @@ TEST_F(NbdServerTest, IncompleteWriteOfOpenConnectionNeverFollowsItsResend) {
   }
 }
 
+TEST_F(NbdServerTest, WriteOfBlockedAndClosedConnectionNeverFollowsThatOfAnOpenOne) {
+  auto client = open_client();
+  client->execute_request(make_request(Command::kWrite, 0, 512));
+  auto stalled_client = open_client();
+  stalled_client->send_packet(
+      ScriptedClient::encode_request(make_request(Command::kWrite, 512, 512)));
+  auto closed_client = open_client();
+  closed_client->send_request(make_request(Command::kWrite, 0, 512), 'o');
+  world.run_for(1s);
+  closed_client->send_request(make_request(Command::kRead, 0, 512));  // It hides the close.
+  world.run_for(1s);
+  closed_client.reset();
+  client->execute_request(make_request(Command::kWrite, 0, 512), 'n');
+  world.run_for(20s);
+  EXPECT_EQ(disk.bytes[0], std::byte{'n'});
+}
+
+TEST_F(NbdServerTest, WriterOfAnotherFrontEndFollowsUnreadWrites) {
+  restart_server({.memory = {.max_connection_request_count = 1}});
+  disk.latency = 1s;
+  auto client = open_client();
+  for (const uint64_t offset : {1024, 512, 0}) {
+    client->send_request(make_request(Command::kWrite, offset, 512));
+  }
+  world.run_for(1ms);
+  WriterOrder::Writer writer(disk.writer_order, gateway, /*source=*/nullptr, [] {});
+  writer.follow_older_writers();
+  world.run_for(1500ms);
+  EXPECT_FALSE(writer.poll_mutation_allowed());
+  world.run_for(1s);
+  EXPECT_TRUE(writer.poll_mutation_allowed());
+  EXPECT_EQ(disk.request_count, 3);
+}
+
+TEST_F(NbdServerTest, NewWriterKeepsIdleConnections) {
+  auto idle_client = open_client();
+  idle_client->execute_request(make_request(Command::kWrite, 0, 512));
+  auto stalled_reader = open_stalled_client(100);
+  world.run_for(20s);
+  // The write arrives with the end of the handshake, before the older sockets are inspected.
+  auto client = connect_client();
+  client->start_handshake();
+  client->send_packet(ScriptedClient::encode_option(Option::kGo, encode_go("disk")));
+  client->send_request(make_request(Command::kWrite, 0, 512), 'n');
+  world.run_for(1s);
+  EXPECT_EQ(disk.bytes[0], std::byte{'n'});
+  EXPECT_EQ(server->get_connection_count(), 3);
+}
+
 TEST_F(NbdServerTest, FirstWriteWaitsForABoundedNumberOfReads) {
   disk.latency = 1ms;
   for (const bool has_written : {false, true}) {

@@ -48,11 +48,11 @@ size_t get_charged_bytes(const Request& request, const Export& target) {
 
 }  // namespace
 
-Session::Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers,
-                 Export target)
+Session::Session(const Context& context, std::unique_ptr<Connection> connection,
+                 Callback<> on_finished, Export target)
     : context_(context),
       connection_(std::move(connection)),
-      handlers_(std::move(handlers)),
+      on_finished_(std::move(on_finished)),
       account_(context.budget),
       handshake_timer_(context.loop),
       linger_timer_(context.loop),
@@ -63,17 +63,9 @@ Session::Session(const Context& context, std::unique_ptr<Connection> connection,
                       .on_drain = [this] { handle_drain(); }});
 }
 
-Session::Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers,
-                 Export target, std::span<const std::byte> input)
-    : Session(context, std::move(connection), std::move(handlers), std::move(target)) {
-  start_transmission();
-  backlog_.assign(input.begin(), input.end());
-  is_blocked_ = true;
-  progress_time_ = input_time_ = context.loop.get_time();
-}
-
-Session::Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers)
-    : Session(context, std::move(connection), std::move(handlers), Export()) {
+Session::Session(const Context& context, std::unique_ptr<Connection> connection,
+                 Callback<> on_finished)
+    : Session(context, std::move(connection), std::move(on_finished), Export()) {
   handshake_ = std::make_unique<Handshake>(*connection_, context.directory, context.registry);
   handshake_timer_.start(context.limits.handshake_timeout, [this] {
     fail_connection(state_ == State::kClientSave
@@ -159,18 +151,29 @@ void Session::inspect_socket() {
 }
 
 // A writer's further requests may be queued in its library, so its input is awaited in any case.
-std::optional<Session::UnreadInput> Session::find_unread_input() {
-  if (is_remote()) {
-    return std::nullopt;  // A newer connection's first write closes this one.
-  }
+WriterOrder::InputPoll Session::track_unread_input() {
   UnreadInput input{.max_end_byte = received_bytes_ + kMaxSocketBytes,
                     .first_request_count = submitted_count_,
                     .previous_inspection_count = inspection_count_};
   inspect_socket();
-  if (handlers_.on_first_mutation && !is_mutation(request_)) {
+  if (!has_mutated() && !is_mutation(request_)) {
     input.end_request_count = 0;
   }
-  return poll_input_submitted(input) ? std::nullopt : std::optional(input);
+  return [this, input]() mutable {
+    using enum WriterOrder::InputState;
+    if (poll_input_submitted(input)) {
+      return kSubmitted;
+    }
+    // Before the inspection has ended, the connection may have nothing to wait for.
+    return input.mutation_end_count && has_stalled_request() ? kStalled : kPending;
+  };
+}
+
+void Session::close_for_newer_writer(std::string_view cause) {
+  spdlog::log(is_abandoned() || is_remote() ? spdlog::level::info : spdlog::level::warn,
+              "nbd: closing a connection (export={}): {}, and a newer connection may write",
+              export_.name, cause);
+  std::exchange(on_finished_, nullptr)();
 }
 
 bool Session::poll_input_submitted(UnreadInput& input) const {
@@ -187,8 +190,9 @@ bool Session::poll_input_submitted(UnreadInput& input) const {
           submitted_count_ >= std::max(*input.end_request_count, *input.mutation_end_count));
 }
 
-bool Session::is_waiting_for_client() const {
-  return executing_count_ == 0 && !is_draining_ && (!is_blocked_ || state_ == State::kAdmission) &&
+bool Session::has_stalled_request() const {
+  return has_partial_request() && executing_count_ == 0 && !is_draining_ &&
+         (!is_blocked_ || state_ == State::kAdmission) &&
          progress_time_ <= context_.loop.get_time() - context_.limits.memory.stall_timeout;
 }
 
@@ -229,6 +233,7 @@ void Session::handle_drain() {
 
 void Session::resume_input() {
   if (std::exchange(is_blocked_, false)) {
+    may_have_missed_close_ = writer_.has_value();
     const size_t remaining_size =
         consume_input(std::span(backlog_).subspan(backlog_offset_)).size();
     backlog_offset_ = backlog_.size() - remaining_size;
@@ -246,7 +251,7 @@ void Session::finish_event() {
   if (is_disconnected && is_remote() && !is_closed_) {
     start_lingering();
   } else if (state_ == State::kFailed || is_disconnected) {
-    std::exchange(handlers_.on_finished, nullptr)();
+    std::exchange(on_finished_, nullptr)();
   } else {
     update_pause();
   }
@@ -370,13 +375,19 @@ void Session::finish_handshake() {
   export_ = handshake_->take_export();
   handshake_.reset();
   handshake_timer_.cancel();
-  handlers_.on_export_opened();
   start_transmission();
+  if (writer_) {
+    writer_->follow_older_writers();
+  }
 }
 
 void Session::start_transmission() {
   account_.set_export_name(export_.name);
   volume_id_ = reload::find_volume_id(export_.volume.get());
+  if (export_.volume && !export_.volume->is_read_only()) {
+    writer_.emplace(export_.volume->get_writer_order(), context_.loop,
+                    static_cast<WriterOrder::Source*>(this), [this] { resume_input(); });
+  }
   expect_input(State::kRequestHeader, header_.data(), kRequestHeaderSize);
 }
 
@@ -406,9 +417,16 @@ void Session::admit_request() {
 }
 
 void Session::execute_request() {
-  if (handlers_.on_first_mutation && is_mutation(request_) && !handlers_.is_mutation_allowed()) {
-    is_blocked_ = true;
-    return;
+  if (writer_ && is_mutation(request_) && !request_failure_) {
+    // A blocked connection does not read its end-of-stream, and another writer may have followed
+    // the close.
+    if (std::exchange(may_have_missed_close_, false) && is_abandoned()) {
+      return expect_input(State::kFailed, nullptr, 0);
+    }
+    if (!writer_->poll_mutation_allowed()) {
+      is_blocked_ = true;
+      return;
+    }
   }
   ++submitted_count_;
   expect_input(State::kRequestHeader, header_.data(), kRequestHeaderSize);
@@ -427,9 +445,6 @@ void Session::execute_request() {
                        get_charged_bytes(request_, export_));
   }
 
-  if (handlers_.on_first_mutation && is_mutation(request_)) {
-    std::exchange(handlers_.on_first_mutation, nullptr)();
-  }
   if (export_.registration) {
     export_.registration->record_request(is_mutation(request_));
   }

@@ -3,7 +3,6 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -19,6 +18,7 @@
 #include "io/network.h"
 #include "reload/participants.h"
 #include "volume/memory_budget.h"
+#include "volume/writer_order.h"
 
 namespace steadydisk::proto::reload {
 class NbdConnection;
@@ -27,7 +27,7 @@ class NbdConnection;
 namespace steadydisk::nbd {
 
 // Serves one client connection. Destroying it closes the connection and the Volume handle.
-class Session {
+class Session final : private WriterOrder::Source {
  public:
   // The referents outlive the session.
   struct Context {
@@ -37,54 +37,29 @@ class Session {
     const NbdLimits& limits;
     ClientRegistry* registry = nullptr;
   };
-  struct Handlers {
-    // Called before the first request is read. Must not destroy this session.
-    Callback<> on_export_opened;
-    // Precedes `on_first_mutation`. After false, call resume_input() to repeat it.
-    std::function<bool()> is_mutation_allowed;
-    // Called before the first request that changes data. Must not destroy this session.
-    Callback<> on_first_mutation;
-    // Must destroy this session.
-    Callback<> on_finished;
-  };
 
-  Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers);
+  // `on_finished` must destroy the session.
+  Session(const Context& context, std::unique_ptr<Connection> connection, Callback<> on_finished);
   // Continues a predecessor's connection, from resume_input() on.
-  Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers,
-          Export target, std::span<const std::byte> input);
+  Session(const Context& context, std::unique_ptr<Connection> connection, Callback<> on_finished,
+          Export target, const proto::reload::NbdConnection& state);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
 
   // Its volume is null during the handshake.
   const Export& get_export() const { return export_; }
-  // True if the client can no longer receive replies, even if some of its requests are unread.
-  bool is_abandoned() const { return is_closed_ || connection_->is_closed_by_peer(); }
-  bool is_remote() const { return connection_->get_peer_identity() != nullptr; }
+  bool is_abandoned() const override { return is_closed_ || connection_->is_closed_by_peer(); }
+  bool is_remote() const override { return connection_->get_peer_identity() != nullptr; }
   // True if the client has held shared memory for stall_timeout by not sending or not receiving.
   bool is_stalled() const;
 
-  // Stands for the requests that the client has begun to send, and that have not been submitted.
-  struct UnreadInput {
-    uint64_t max_end_byte = 0;
-    uint64_t first_request_count = 0;
-    std::optional<uint64_t> end_request_count;  // Once the socket's contents have been read.
-    // Includes the last mutation in the socket, once its contents have been inspected.
-    std::optional<uint64_t> mutation_end_count;
-    uint64_t previous_inspection_count = 0;
-  };
-  // Nothing if there is none to wait for.
-  std::optional<UnreadInput> find_unread_input();
-  bool poll_input_submitted(UnreadInput& input) const;
-  // True if it has submitted no request for stall_timeout, and waits for the client or for memory,
-  // which the writes that wait for it may hold.
-  bool is_waiting_for_client() const;
   // May destroy the session.
   void resume_input();
 
   // As in reload::FrontEnd.
   bool is_in_handshake() const { return handshake_ != nullptr; }
-  bool has_mutated() const { return !handlers_.on_first_mutation; }
+  bool has_mutated() const { return writer_ && writer_->is_mutation_allowed(); }
   uint64_t get_volume_id() const;
   void set_draining(bool is_draining);
   // True if it reads no input, and has sent the reply to every request that it has submitted.
@@ -106,9 +81,26 @@ class Session {
     kFailed,
   };
 
+  // Stands for the requests that the client has begun to send, and that have not been submitted.
+  struct UnreadInput {
+    uint64_t max_end_byte = 0;
+    uint64_t first_request_count = 0;
+    std::optional<uint64_t> end_request_count;  // Once the socket's contents have been read.
+    // Includes the last mutation in the socket, once its contents have been inspected.
+    std::optional<uint64_t> mutation_end_count;
+    uint64_t previous_inspection_count = 0;
+  };
+
   // Starts to receive.
-  Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers,
+  Session(const Context& context, std::unique_ptr<Connection> connection, Callback<> on_finished,
           Export target);
+
+  WriterOrder::InputPoll track_unread_input() override;
+  void close_for_newer_writer(std::string_view cause) override;
+  bool poll_input_submitted(UnreadInput& input) const;
+  // True if a request has begun to arrive, and has waited stall_timeout for the client or for
+  // memory, which the writes that wait for it may hold.
+  bool has_stalled_request() const;
 
   // The event handlers. Each may destroy the session.
   void handle_data(std::span<const std::byte> bytes);
@@ -145,7 +137,7 @@ class Session {
 
   const Context& context_;
   std::unique_ptr<Connection> connection_;
-  Handlers handlers_;
+  Callback<> on_finished_;
   MemoryBudget::Account account_;
   std::unique_ptr<Handshake> handshake_;
   Timer handshake_timer_;
@@ -154,6 +146,7 @@ class Session {
   uint64_t inspection_count_ = 0;
   uint64_t inspected_end_count_ = 0;  // The last result of find_mutation_end_count().
   Export export_;
+  std::optional<WriterOrder::Writer> writer_;  // Exists if the volume is writable.
   uint64_t volume_id_ = reload::kNoVolumeId;
 
   State state_ = State::kClientFlags;
@@ -175,6 +168,7 @@ class Session {
   bool is_draining_ = false;
   bool was_blocked_ = false;  // At the end of the last event.
   bool is_closed_ = false;
+  bool may_have_missed_close_ = false;  // Input has been blocked since the last mutation.
   // The rest of the delivery during which input became blocked.
   std::vector<std::byte> backlog_;
   size_t backlog_offset_ = 0;

@@ -18,6 +18,21 @@ constexpr Duration kPayloadTimeout = 1s;
 
 }  // namespace
 
+Session::Session(const Context& context, std::unique_ptr<Connection> connection,
+                 Callback<> on_finished, Export target, const proto::reload::NbdConnection& state)
+    : Session(context, std::move(connection), std::move(on_finished), std::move(target)) {
+  start_transmission();
+  const auto input = std::as_bytes(std::span(state.input()));
+  backlog_.assign(input.begin(), input.end());
+  is_blocked_ = true;
+  progress_time_ = input_time_ = context.loop.get_time();
+  if (writer_ && state.has_mutated()) {
+    writer_->allow_mutations();
+  } else if (writer_ && state.awaits_older_connections()) {
+    writer_->follow_older_writers();
+  }
+}
+
 uint64_t Session::get_volume_id() const {
   return export_.volume && !export_.volume->has_ended() ? volume_id_ : reload::kNoVolumeId;
 }
@@ -57,6 +72,7 @@ void Session::export_connection(proto::reload::NbdConnection& state,
   state.set_has_structured_replies(export_.has_structured_replies);
   state.mutable_contexts()->Add(export_.contexts.begin(), export_.contexts.end());
   state.set_has_mutated(has_mutated());
+  state.set_awaits_older_connections(writer_ && writer_->has_pending_predecessor());
 
   std::string& input = *state.mutable_input();
   const auto append_input = [&](std::span<const std::byte> bytes, size_t missing_size) {

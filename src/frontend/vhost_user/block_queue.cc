@@ -174,6 +174,10 @@ Result<> BlockQueue::fetch_requests() {
     }
     Request& request = **unsubmitted_request_;
     const Kind kind = request.command.kind;
+    if ((kind == Kind::kWrite || kind == Kind::kWriteZeroes) &&
+        !context_.writer->poll_mutation_allowed()) {
+      return {};
+    }
     if (request.charged_bytes == 0) {
       const size_t data_bytes =
           kind == Kind::kRead || kind == Kind::kWrite ? request.command.size_bytes : 0;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <list>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -33,6 +34,7 @@ class BlockQueue final : public QueueScheduler::Task {
     QueueScheduler::Account account;
     size_t waiting_write_count = 0;  // Writes that wait for free space.
     bool is_draining = false;  // No queue takes a new request. Call resume_requests() afterwards.
+    std::unique_ptr<WriterOrder::Writer> writer;  // Replaced at each start of the device.
   };
 
   struct ClosedRing {

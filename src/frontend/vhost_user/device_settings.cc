@@ -177,11 +177,13 @@ Result<> DeviceSettings::begin_stop(uint32_t queue_index) {
   return find_queue(queue_index).map([](QueueSettings* queue) { queue->kick = nullptr; });
 }
 
-uint16_t DeviceSettings::finish_stop(uint32_t queue_index,
-                                     std::optional<uint16_t> available_index) {
-  uint16_t& base_index = queues_[queue_index].base_index;
-  base_index = available_index.value_or(base_index);
-  return base_index;
+std::optional<uint16_t> DeviceSettings::finish_stop(uint32_t queue_index,
+                                                    std::optional<uint16_t> available_index) {
+  QueueSettings& queue = queues_[queue_index];
+  if (available_index) {
+    queue.base_index = available_index;
+  }
+  return queue.layout.size != 0 ? queue.base_index : std::nullopt;
 }
 
 Result<QueueSettings> DeviceSettings::make_queue_settings(uint32_t queue_index) const {
@@ -231,7 +233,9 @@ void DeviceSettings::visit_messages(MessageVisitor visit) const {
     RingAddresses addresses = queue.layout.addresses;
     addresses.queue_index = index;
     visit_value(kSetRingAddresses, addresses);
-    visit_value(kSetRingBase, RingState{index, queue.base_index});
+    if (queue.base_index) {
+      visit_value(kSetRingBase, RingState{index, *queue.base_index});
+    }
     visit_value(kSetRingEnabled, RingState{index, queue.is_enabled ? 1U : 0U});
     if (queue.layout.size != 0) {
       visit_value(kSetRingSize, RingState{index, queue.layout.size});

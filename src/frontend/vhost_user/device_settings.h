@@ -19,7 +19,8 @@ struct QueueSettings {
   SharedDescriptor kick;    // Null while the ring is stopped.
   SharedDescriptor call;    // Null if the driver polls.
   bool is_enabled = false;  // A disabled queue takes no new request.
-  uint16_t base_index = 0;  // Only for kGetRingBase. A queue starts from its ring's used index.
+  // Only for kGetRingBase. A queue starts from its ring's used index.
+  std::optional<uint16_t> base_index;
 };
 
 // Validates and holds all that a front end sets on one connection.
@@ -29,9 +30,11 @@ class DeviceSettings {
 
   // Returns the queue's index if the message concerns only one queue.
   Result<std::optional<uint32_t>> apply_message(Message& message);
-  // These two steps are kGetRingBase. The second returns its answer.
+  // These two steps are kGetRingBase. The second returns its answer, or nothing if this
+  // connection has not set up the ring.
   Result<> begin_stop(uint32_t queue_index);
-  uint16_t finish_stop(uint32_t queue_index, std::optional<uint16_t> available_index);
+  std::optional<uint16_t> finish_stop(uint32_t queue_index,
+                                      std::optional<uint16_t> available_index);
 
   const MemoryMapper& get_mapper() const { return mapper_; }
   const std::shared_ptr<const GuestMemory>& get_memory() const { return memory_; }

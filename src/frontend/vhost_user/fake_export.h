@@ -2,12 +2,32 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 #include <set>
 
 #include "base/check.h"
 #include "volume/volume.h"
 
 namespace steadydisk::vhost_user {
+
+// A connection of another front end.
+struct FakeSource final : WriterOrder::Source {
+  FakeSource(WriterOrder& order, EventLoop& loop) {
+    writer.emplace(order, loop, this, [] {});
+  }
+
+  bool is_abandoned() const override { return has_client_closed; }
+  bool is_remote() const override { return uses_tcp; }
+  WriterOrder::InputPoll track_unread_input() override {
+    return [this] { return input_state; };
+  }
+  void close_for_newer_writer(std::string_view /*cause*/) override { writer.reset(); }
+
+  bool has_client_closed = false;
+  bool uses_tcp = false;
+  WriterOrder::InputState input_state = WriterOrder::InputState::kPending;
+  std::optional<WriterOrder::Writer> writer;  // Empty after the close.
+};
 
 // One volume in memory. A request takes effect when the test completes it.
 class FakeDirectory final : public VolumeDirectory {
@@ -56,6 +76,7 @@ class FakeDirectory final : public VolumeDirectory {
   std::string stall_cause;
   std::optional<Instant> write_arrival_time;
   int clean_end_count = 0;
+  WriterOrder writer_order;
 
  private:
   class Handle final : public Volume {
@@ -87,6 +108,7 @@ class FakeDirectory final : public VolumeDirectory {
     }
     void set_stall_cause(const std::string& cause) override { directory_.stall_cause = cause; }
 
+    WriterOrder& get_writer_order() override { return directory_.writer_order; }
     uint64_t get_size() const override { return directory_.bytes.size(); }
     bool is_read_only() const override { return false; }
     void submit_read(uint64_t offset, uint32_t size, ReadCallback on_done,

@@ -37,6 +37,8 @@ class QueueFuzzer {
                  .inflight_log = inflight_.get_log(0, kQueueSize).value(),
                  .is_enabled = true};
     settings_.layout.addresses.flags = RingAddresses::kLogFlag;
+    context_.writer = std::make_unique<WriterOrder::Writer>(export_->get_writer_order(), loop_,
+                                                            /*source=*/nullptr, [] {});
     queue_.emplace(context_, settings_);
   }
 

@@ -81,12 +81,29 @@ void Session::use_export(std::unique_ptr<Volume> admitted) {
       .on_space_wait_change = [this] { update_alarm(); }});
 }
 
+// The writer needs no source: a session sees the end of its connection at once.
+WriterOrder::Writer& Session::register_writer() {
+  queue_context_->writer = std::make_unique<WriterOrder::Writer>(
+      export_->get_writer_order(), context_.loop, /*source=*/nullptr, [this] { resume_queues(); });
+  return *queue_context_->writer;
+}
+
+void Session::resume_queues() {
+  for (auto& [index, queue] : queues_) {
+    queue.resume_requests();
+  }
+}
+
 void Session::open_channel() {
   channel_.emplace(context_.loop, settings_.get_back_end_channel(), *socket_,
                    [this] { poll_admission(); });
 }
 
 void Session::read_messages() {
+  if ((stopping_index_ || deferred_message_) && is_closed_by_peer(*socket_)) {
+    close_connection({ErrorCode::kUnavailable, "the peer has closed the connection"});
+    return;
+  }
   for (int count = 0; count < kMaxMessagesPerIteration; ++count) {
     Result<> result = finish_stop();
     if (result && stopping_index_) {
@@ -295,6 +312,10 @@ Result<> Session::start_queue(uint32_t index, const QueueSettings& settings) {
   if (Result<> checked = queues_.empty() ? check_rings() : Result<>(); !checked) {
     return checked;
   }
+  // Another client may have written while the device was stopped.
+  if (queues_.empty()) {
+    register_writer().follow_older_writers();
+  }
   queues_.try_emplace(index, *queue_context_, settings)
       .first->second.set_halted(migration_check_ || !halt_cause_.empty());
   if (queues_.size() == 1) {
@@ -395,7 +416,13 @@ Result<> Session::finish_stop() {
   if (flagged_ring && !ring.available_index) {
     ring.logging_flags = flagged_ring.mapped().get_used_flags();
   }
-  const RingState state{index, settings_.finish_stop(index, ring.available_index)};
+  const std::optional<uint16_t> base_index = settings_.finish_stop(index, ring.available_index);
+  if (!base_index) {
+    // QEMU has started the ring on an earlier connection. The empty reply makes it take the ring's
+    // used index.
+    return send_message(*socket_, kGetRingBase, kReplyFlag, {});
+  }
+  const RingState state{index, *base_index};
   // QEMU reads the dirty log for the last time only if it gets this reply.
   return ring.logging_flags.empty()
              ? send_message(*socket_, kGetRingBase, kReplyFlag, get_object_bytes(state))

@@ -57,6 +57,8 @@ class Session {
   Result<> open_export(const std::string& name);
   void use_export(std::unique_ptr<Volume> admitted);
   void start_silence_timer();
+  WriterOrder::Writer& register_writer();
+  void resume_queues();
   void open_channel();
   bool is_between_messages() const;
   Result<> import_queues(const proto::reload::VhostUserConnection& state);

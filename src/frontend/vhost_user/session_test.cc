@@ -120,6 +120,37 @@ TEST_F(SessionTest, CloseDuringAStopReleasesTheExport) {
   EXPECT_EQ(volume.get_handle_count(), 0U);
 }
 
+TEST_F(SessionTest, FirstWriteOfEachStartFollowsOlderConnections) {
+  execute_request({0, VIRTIO_BLK_T_OUT, 0, {0, kBlockBytes}});
+  ASSERT_TRUE(client->stop_queues());
+  FakeSource closed(volume.writer_order, *loop);
+  closed.has_client_closed = true;
+  FakeSource remote(volume.writer_order, *loop);
+  remote.uses_tcp = true;
+  FakeSource open(volume.writer_order, *loop);
+  ASSERT_TRUE(client->start_queues());
+  submit_requests(VIRTIO_BLK_T_IN, {1});
+  submit_requests(VIRTIO_BLK_T_OUT, {2});
+  EXPECT_THAT(list_pending_slots(), ElementsAre(1));
+  EXPECT_FALSE(closed.writer);
+  EXPECT_TRUE(remote.writer);
+  open.input_state = WriterOrder::InputState::kSubmitted;
+  run_until([&] { return volume.requests.size() == 2; });
+  EXPECT_FALSE(remote.writer);
+  EXPECT_TRUE(open.writer);
+}
+
+TEST_F(SessionTest, StopReportsNoIndexForARingOfAnEarlierConnection) {
+  execute_request({0, VIRTIO_BLK_T_OUT, 0, {0, kBlockBytes}});
+  restart_server();
+  ASSERT_TRUE(client->connect_socket(get_path()));
+  const auto reply =
+      client->send_request(MessageType::kGetRingBase, get_object_bytes(RingState{0}));
+  EXPECT_THAT(reply.value().payload, IsEmpty());
+  ASSERT_TRUE(client->start_queues());
+  EXPECT_THAT(client->stop_queues().value(), ElementsAre(1, 0));
+}
+
 TEST_F(SessionTest, AnnouncesASizeThatTheClientMayNotKnow) {
   const auto take_announced_size = [&]() -> uint64_t {
     return client->take_config_change() ? client->read_config()->capacity * kSectorSize : 0;

@@ -41,9 +41,7 @@ uint64_t Session::get_volume_id() const {
 
 void Session::set_draining(bool is_draining) {
   if (queue_context_ && std::exchange(queue_context_->is_draining, is_draining) && !is_draining) {
-    for (auto& [index, queue] : queues_) {
-      queue.resume_requests();
-    }
+    resume_queues();
   }
 }
 
@@ -104,6 +102,7 @@ void Session::export_connection(VhostUserConnection& state, reload::DescriptorLi
   state.set_pending_channel_reply_count(channel_ ? channel_->get_pending_reply_count() : 0);
   state.set_is_first_start(is_first_start_);
   state.set_needs_barrier(needs_barrier_);
+  state.set_has_mutated(!queues_.empty() && queue_context_->writer->is_mutation_allowed());
 }
 
 Result<> Session::import_connection(const VhostUserConnection& state,
@@ -154,6 +153,10 @@ Result<> Session::import_connection(const VhostUserConnection& state,
   is_first_start_ = state.is_first_start();
   needs_barrier_ = state.needs_barrier();
   start_time_ = context_.loop.get_time();
+  if (export_ && !state.started_queue_indexes().empty()) {
+    WriterOrder::Writer& writer = register_writer();
+    state.has_mutated() ? writer.allow_mutations() : writer.follow_older_writers();
+  }
   return import_queues(state).and_then([&] {
     set_halt_cause(state.halt_cause());
     poll_admission();

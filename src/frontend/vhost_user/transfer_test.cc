@@ -64,6 +64,26 @@ TEST_F(TransferTest, StartContinuesAfterAMoveAtEachOfItsMessages) {
   EXPECT_THAT(list_pending_slots(), ElementsAre(3));
 }
 
+TEST_F(TransferTest, FirstWriteStillFollowsOlderConnections) {
+  FakeSource older(volume.writer_order, *loop);
+  client = start_client();
+  submit_requests(VIRTIO_BLK_T_OUT, {2});
+  replace_server();
+  EXPECT_THAT(list_pending_slots(), IsEmpty());
+  older.input_state = WriterOrder::InputState::kSubmitted;
+  run_until([&] { return !volume.requests.empty(); });
+}
+
+TEST_F(TransferTest, RingWithoutSettingsGetsNoIndex) {
+  ASSERT_TRUE(client->connect_socket(get_path()));
+  ASSERT_TRUE(client->send_request(MessageType::kSetRingSize, get_object_bytes(RingState{0, 16})));
+  run_loop();
+  replace_server();
+  const auto reply =
+      client->send_request(MessageType::kGetRingBase, get_object_bytes(RingState{0}));
+  EXPECT_THAT(reply.value().payload, IsEmpty());
+}
+
 TEST_F(TransferTest, SuccessorLogsOnlyThePagesThatItWrites) {
   const std::span<std::byte> dirty_log = client->create_dirty_log().value();
   ASSERT_TRUE(client->start_queues());

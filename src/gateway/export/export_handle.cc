@@ -111,6 +111,7 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   }
   void record_clean_end() override { has_ended_cleanly_ = true; }
 
+  WriterOrder& get_writer_order() override { return session_->writer_order_; }
   uint64_t get_size() const override { return session_->size_; }
   bool is_read_only() const override { return session_->is_snapshot(); }
   void subscribe_to_resize(Callback<> on_resize) override { on_resize_ = std::move(on_resize); }

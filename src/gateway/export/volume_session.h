@@ -8,6 +8,7 @@
 #include "gateway/export/attachment.h"
 #include "gateway/export/fence_round.h"
 #include "gateway/export/request_queue.h"
+#include "volume/writer_order.h"
 
 namespace steadydisk {
 namespace proto::reload {
@@ -107,6 +108,7 @@ class VolumeSession final : public GroupClient::Owner {
   uint64_t session_id_ = context_.pool.get_runtime().get_random("volume_session").draw_bits() | 1;
   Callback<> on_change_;
   std::list<Lease*> leases_;
+  WriterOrder writer_order_;
   std::optional<Attachment> attachment_;  // Empty for a snapshot.
   uint64_t handover_grant_ = 0;
   bool is_promotion_queried_ = false;

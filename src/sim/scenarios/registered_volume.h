@@ -18,6 +18,7 @@ class RegisteredVolume final : public Volume {
 
   nbd::ClientRegistration& get_registration() { return *registration_; }
 
+  WriterOrder& get_writer_order() override { return volume_->get_writer_order(); }
   uint64_t get_size() const override { return volume_->get_size(); }
   bool is_read_only() const override { return volume_->is_read_only(); }
   void subscribe_to_resize(Callback<> on_resize) override {
