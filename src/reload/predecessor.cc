@@ -199,6 +199,10 @@ VolumeIds Predecessor::drain_volumes(const DrainSelection& selection) {
 }
 
 void Predecessor::send_transfer(const std::deque<Unit>::iterator& unit) {
+  // As in send_finish(). The unit's clients would have to reconnect for nothing.
+  if (channel_.has_peer_exited()) {
+    return resume_serving();
+  }
   const VolumeIds volume_ids = std::move(unit->volume_ids);
   units_.erase(unit);
   Message message;
