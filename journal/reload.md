@@ -72,7 +72,7 @@ TCP connections drain and are closed, because their TLS state cannot move.
 
 - A `Transfer` has every group of its volumes, so the pause grows with their size. It was measured only for volumes of 8 groups.
 - The successor's rate limits start with a full burst, and its latency estimates and counters start empty.
-- A plain name stays unclean if its export ends before the reload with a client still connected, or begins during the reload.
+- A plain name stays unclean if its export begins during the reload.
 
 ## Measurements
 

@@ -60,6 +60,12 @@ class ManagedGateway final : public Gateway {
   std::shared_ptr<void> subscribe_to_attachments(AttachmentHandler on_change) override {
     return attachment_publisher_.add_subscriber(std::move(on_change));
   }
+  void export_ended_uses(const std::vector<ExportToken>& tokens) override {
+    controller_->get_exports().get_plain_names().export_ended_uses(tokens);
+  }
+  Callback<> import_ended_uses(const std::vector<ExportToken>& tokens) override {
+    return controller_->get_exports().import_ended_uses(tokens);
+  }
   proto::GatewayStatistics get_statistics() const override { return metrics_.get_statistics(); }
   reload::Core* get_reload_core() override { return controller_.get(); }
 

@@ -12,6 +12,16 @@ uint64_t find_volume_id(const ExportLease* lease) {
   return uses.empty() ? kNoVolumeId : uses.front().volume_id;
 }
 
+std::vector<ExportToken> list_plain_name_tokens(const ExportLease& lease) {
+  std::vector<ExportToken> tokens;
+  for (const ExportUse& use : lease.list_uses()) {
+    if (use.has_plain_name) {
+      tokens.push_back(use.token);
+    }
+  }
+  return tokens;
+}
+
 proto::reload::Lease export_lease(ExportLease& lease) {
   const std::vector<ExportUse> uses = lease.list_uses();
   const ExportUse& own = uses.at(0);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "reload/reload.pb.h"
 #include "volume/export_lease.h"
@@ -9,6 +10,8 @@ namespace steadydisk::reload {
 
 // `lease` may be null.
 uint64_t find_volume_id(const ExportLease* lease);
+// The exports that the client has named without a token.
+std::vector<ExportToken> list_plain_name_tokens(const ExportLease& lease);
 
 // `lease` must then be destroyed. That leaves its plain names clean.
 proto::reload::Lease export_lease(ExportLease& lease);

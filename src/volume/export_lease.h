@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/callback.h"
+#include "base/client_address.h"
 #include "base/export_token.h"
 #include "base/result.h"
 
@@ -46,8 +47,10 @@ class ExportLease {
   // Replaces admit_client() for a client that is known to have used these very exports.
   virtual void readmit_client() {}
   // Call once for an admitted client. After a restart of the gateway, its exports then stay in use
-  // until that process has reconnected or exited. `process_id` is zero if it is unknown.
-  virtual void record_client_process(uint32_t /*process_id*/) {}
+  // until that process has reconnected or exited.
+  virtual void record_client_process(const ClientAddress& /*client*/) {}
+  // A reload ends this connection or takes it away. The client stays a user, as after a restart.
+  virtual void await_reconnection() {}
   // The admitted client will not reconnect. Without this call, destroying the handle makes the
   // gateway refuse its plain names for later exports.
   virtual void record_clean_end() = 0;

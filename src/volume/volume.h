@@ -47,6 +47,14 @@ class VolumeDirectory {
   // Reports the present attachments, standbys included, and then each change, until the result is
   // destroyed. `on_change` runs from the event loop, so a later change may have happened already.
   virtual std::shared_ptr<void> subscribe_to_attachments(AttachmentHandler on_change) = 0;
+
+  // A reload moves a connection that has used the plain names of these exports, and whose own has
+  // ended. The predecessor calls the first, and records a clean end. The successor calls the
+  // second, whose result is as in ExportLease::defer_clean_end().
+  virtual void export_ended_uses(const std::vector<ExportToken>& /*tokens*/) {}
+  virtual Callback<> import_ended_uses(const std::vector<ExportToken>& /*tokens*/) {
+    return nullptr;
+  }
 };
 
 }  // namespace steadydisk

@@ -3,10 +3,13 @@
 import contextlib
 import itertools
 import random
+import select
 import shutil
 import signal
 import socket
 import struct
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -19,9 +22,11 @@ from faults.connection import Connection, RequestError
 from faults.history import BLOCK_SIZE, DISCONNECTED
 from faults.injector import pause_processes
 from faults.vhost_user_connection import VhostUserConnection
-from support.cluster import MIB, Cluster, assert_failure, run_steadydisk, wait_until
+from support.cluster import (MIB, TIMEOUT_SECONDS, Cluster, assert_failure,
+                             connect_new_client, run_steadydisk, wait_until)
 from support.nbd_client import NbdClient
 from support.stepped_reload import SteppedReload
+from support.tls import TlsCluster
 
 VOLUME_BYTES = 2 * MIB
 SLOT_BYTES = 128 << 10
@@ -307,6 +312,73 @@ def test_partial_requests_bitmaps_and_plain_names_survive(cluster: Cluster) -> N
     snapshot_reader.handle.shutdown()
     assert is_plain_name_clean(cluster, "clean")
     assert not is_plain_name_clean(cluster, "unclean")
+
+
+def test_idle_clients_stay_users_after_a_failed_reload(cluster: Cluster) -> None:
+    for name in ("nbd", "vhost"):
+        cluster.create_attached_volume(name, MIB)
+    clients = [Client(cluster, name, name == "vhost") for name in ("nbd", "vhost")]
+    for client in clients:
+        client.connection = client.open_connection()
+    reload = SteppedReload(cluster)
+    while not all(reload.has_moved_client(client.name) for client in clients):
+        reload.run_step()
+    reload.signal_process("successor", signal.SIGKILL)
+    assert reload.finish_reload() != ""
+    cluster.wait_until_healthy()
+    for client in clients:
+        assert_failure(cluster.run_command("volume", "detach", client.name, check=False), "in use")
+
+
+def test_idle_tcp_client_stays_a_user_after_a_reload(make_cluster: Callable[[], Cluster]) -> None:
+    cluster = make_cluster()
+    with contextlib.ExitStack() as stack:
+        secure = TlsCluster(stack, cluster)
+        secure.start_tcp_gateway("tcp")
+        cluster.create_attached_volume("disk", MIB, "tcp")
+        uri = secure.get_nbd_uri("disk", secure.issue_credential("nbd-client", "disk"))
+
+        def connect_client() -> nbd.NBD:
+            handle = nbd.NBD()
+            handle.set_uri_allow_local_file(True)
+            handle.connect_uri(uri)
+            return handle
+
+        idle_client = connect_client()
+        secure.start_daemon(
+            "successor", secure.addresses["nbd"], "gateway", "--take-over", "--name", "tcp",
+            "--data-directory", cluster.directory / "tcp", "--managers", secure.manager_address,
+            "--tls-directory", secure.issue_credential("gateway", "tcp"),
+            "--nbd-listen", "%s:%d" % secure.addresses["nbd"])
+        assert select.select([idle_client.aio_get_fd()], [], [], TIMEOUT_SECONDS)[0]
+        connect_new_client(cluster.directory / "tcp/nbd.sock", "disk").shutdown()
+        assert_failure(cluster.run_command("volume", "detach", "disk", check=False), "in use")
+        connect_client().shutdown()
+        wait_until(lambda: cluster.run_command("volume", "detach", "disk",
+                                               check=False).returncode == 0, "it has no user")
+
+
+def test_client_of_an_ended_export_can_end_cleanly_after_reloads(cluster: Cluster) -> None:
+    names = ["clean", "connected", "unclean", "vhost"]
+    for name in names:
+        cluster.create_attached_volume(name, MIB)
+    clients = {name: NbdClient(cluster, name) for name in names[:3]}
+    path = cluster.query_json("volume", "show", "vhost")["plain_vhost_user_socket"]
+    with subprocess.Popen(
+            [sys.executable, "-c", "import socket, sys; client = socket.socket(socket.AF_UNIX); "
+             "client.connect(sys.argv[1]); client.send(bytes([1, 0, 0, 0] * 2 + [0] * 4)); "
+             "client.recv(20); print(flush=True); sys.stdin.read()", path],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE) as guest:
+        assert guest.stdout is not None and guest.stdout.readline()
+        cluster.run_command("volume", "detach", *names, "--force")
+        for _ in range(2):
+            cluster.reload_gateway()
+    clients["unclean"].close_connection()
+    clients["clean"].handle.shutdown()
+    for name in ("clean", "vhost"):
+        wait_until(lambda: is_plain_name_clean(cluster, name), f"{name} is clean")
+    for name in ("connected", "unclean"):
+        assert not is_plain_name_clean(cluster, name)
 
 
 def test_refused_reload_names_its_cause(cluster: Cluster, load: Load) -> None:

@@ -255,7 +255,7 @@ Result<> Handshake::select_export(std::string_view name, std::unique_ptr<Volume>
                                          selected.registration = std::move(registration);
                                        });
   return admission.map([&] {
-    selected.volume->record_client_process(address.process_id);
+    selected.volume->record_client_process(address);
     directory_.record_open("open_nbd", std::string(name), address, connection_.get_peer_identity());
     export_ = std::move(selected);
   });

@@ -25,6 +25,9 @@ struct Export {
   DeviceGeometry geometry;            // As announced.
   bool is_background = false;
   std::unique_ptr<ClientRegistration> registration;  // Null without a ClientRegistry.
+  // Without `volume`: the exports whose plain names the client has used, and their clean end.
+  std::vector<ExportToken> ended_tokens;
+  Callback<> on_clean_end;
 };
 
 struct Request {

@@ -85,11 +85,12 @@ class Server final : public NbdServer {
 
   void close_undrained_readers(const reload::VolumeIds& volume_ids) override {
     for (auto entry = sessions_.begin(); entry != sessions_.end();) {
-      const auto& [id, session] = *entry++;
+      auto& [id, session] = *entry++;
       if (volume_ids.contains(session.get_volume_id()) && !session.has_mutated() &&
           !session.is_drained()) {
         spdlog::warn("nbd: closing a connection (export={}): its replies delay a reload",
                      session.get_export().name);
+        session.await_reconnection();
         close_session(id);
       }
     }
@@ -103,6 +104,7 @@ class Server final : public NbdServer {
         continue;
       }
       removed_ids.push_back(id);
+      session.await_reconnection();
       if (!session.is_remote() && session.is_drained()) {
         session.export_connection(*transfer.add_nbd_connections(), descriptors);
       }

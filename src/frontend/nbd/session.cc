@@ -80,12 +80,20 @@ Session::Session(const Context& context, std::unique_ptr<Connection> connection,
 // A TCP connection also ends without a disconnect command when the network fails, and its client
 // then reconnects.
 Session::~Session() {
-  if (export_.volume && state_ == State::kDisconnecting) {
-    export_.volume->record_clean_end();
+  if (state_ == State::kDisconnecting) {
+    record_clean_end();
   }
   if (export_.registration &&
       (state_ == State::kDisconnecting || (!is_remote() && is_abandoned()))) {
     export_.registration->record_client_end();
+  }
+}
+
+void Session::record_clean_end() {
+  if (export_.volume) {
+    export_.volume->record_clean_end();
+  } else if (export_.on_clean_end) {
+    export_.on_clean_end();
   }
 }
 

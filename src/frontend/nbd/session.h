@@ -64,6 +64,8 @@ class Session final : private WriterOrder::Source {
   void set_draining(bool is_draining);
   // True if it reads no input, and has sent the reply to every request that it has submitted.
   bool is_drained() const;
+  // Call before a reload removes the session. Its client then stays a user of the export.
+  void await_reconnection();
   // For a drained session on the Unix socket, which must then be destroyed.
   void export_connection(proto::reload::NbdConnection& state, reload::DescriptorList& descriptors);
 
@@ -108,6 +110,7 @@ class Session final : private WriterOrder::Source {
   void handle_drain();
   void finish_event();
 
+  void record_clean_end();
   void update_pause();
   bool is_paused_by_drain() const;
   void inspect_socket();

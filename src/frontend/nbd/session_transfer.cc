@@ -2,6 +2,7 @@
 
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "frontend/nbd/block_status.h"
 #include "frontend/nbd/session.h"
@@ -61,10 +62,22 @@ bool Session::is_drained() const {
                      : dynamic_cast<TransferableConnection&>(*connection_).is_releasable();
 }
 
+void Session::await_reconnection() {
+  if (get_volume_id() != reload::kNoVolumeId && state_ != State::kDisconnecting) {
+    export_.volume->await_reconnection();
+  }
+}
+
 void Session::export_connection(proto::reload::NbdConnection& state,
                                 reload::DescriptorList& descriptors) {
   if (get_volume_id() != reload::kNoVolumeId) {
     *state.mutable_lease() = reload::export_lease(*export_.volume);
+  } else {
+    const std::vector<ExportToken> tokens =
+        export_.volume ? reload::list_plain_name_tokens(*export_.volume) : export_.ended_tokens;
+    state.mutable_ended_tokens()->Add(tokens.begin(), tokens.end());
+    context_.directory.export_ended_uses(tokens);
+    record_clean_end();
   }
   state.set_plain_name(export_.name);
   state.set_size_bytes(export_.geometry.size_bytes);
@@ -96,6 +109,8 @@ Result<Export> reopen_export(const Session::Context& context,
                 .geometry = {state.size_bytes(), state.is_read_only()}};
   target.contexts.assign(state.contexts().begin(), state.contexts().end());
   if (!state.has_lease()) {
+    target.ended_tokens.assign(state.ended_tokens().begin(), state.ended_tokens().end());
+    target.on_clean_end = context.directory.import_ended_uses(target.ended_tokens);
     return target;
   }
   return context.directory.open_volume(state.lease().export_name())
@@ -105,7 +120,7 @@ Result<Export> reopen_export(const Session::Context& context,
         return reload::import_lease(state.lease(), *target.volume);
       })
       .map([&] {
-        target.volume->record_client_process(address.process_id);
+        target.volume->record_client_process(address);
         if (context.registry != nullptr) {
           target.registration = context.registry->adopt_client(*target.volume, address);
         }

@@ -1,6 +1,7 @@
 #include "frontend/vhost_user/device_settings.h"
 
 #include <filesystem>
+#include <utility>
 
 namespace steadydisk::vhost_user {
 namespace {
@@ -174,12 +175,15 @@ Result<QueueSettings*> DeviceSettings::find_queue(uint32_t queue_index) {
 }
 
 Result<> DeviceSettings::begin_stop(uint32_t queue_index) {
-  return find_queue(queue_index).map([](QueueSettings* queue) { queue->kick = nullptr; });
+  return find_queue(queue_index).map([this](QueueSettings* queue) {
+    stopped_kick_ = std::exchange(queue->kick, nullptr);
+  });
 }
 
 std::optional<uint16_t> DeviceSettings::finish_stop(uint32_t queue_index,
                                                     std::optional<uint16_t> available_index) {
   QueueSettings& queue = queues_[queue_index];
+  stopped_kick_ = nullptr;
   if (available_index) {
     queue.base_index = available_index;
   }

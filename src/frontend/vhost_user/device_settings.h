@@ -35,6 +35,8 @@ class DeviceSettings {
   Result<> begin_stop(uint32_t queue_index);
   std::optional<uint16_t> finish_stop(uint32_t queue_index,
                                       std::optional<uint16_t> available_index);
+  // Undoes begin_stop().
+  void cancel_stop(uint32_t queue_index) { queues_[queue_index].kick = std::move(stopped_kick_); }
 
   const MemoryMapper& get_mapper() const { return mapper_; }
   const std::shared_ptr<const GuestMemory>& get_memory() const { return memory_; }
@@ -64,6 +66,7 @@ class DeviceSettings {
   MappingPointer dirty_log_;
   std::optional<InflightRegion> inflight_region_;
   SharedDescriptor back_end_channel_;
+  SharedDescriptor stopped_kick_;  // From begin_stop() to finish_stop().
   std::vector<QueueSettings> queues_;
 };
 

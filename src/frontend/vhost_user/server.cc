@@ -76,6 +76,9 @@ void Server::export_connections(const reload::VolumeIds& volume_ids, reload::Tra
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     Session& session = *entry->second;
     const bool is_selected = volume_ids.contains(session.get_volume_id());
+    if (is_selected) {
+      session.await_reconnection();
+    }
     if (is_selected && session.is_exportable()) {
       session.export_connection(*transfer.add_vhost_user_connections(), descriptors);
     }
@@ -93,6 +96,7 @@ bool Server::import_connections(const reload::Transfer& transfer,
     if (const Result<> result = entry->second->import_connection(state, descriptors); !result) {
       spdlog::warn("vhost-user export={}: closing a predecessor's connection: {}",
                    state.export_name(), result.error().message);
+      entry->second->await_reconnection();
       sessions_.erase(entry);
       has_imported_all = false;
     }

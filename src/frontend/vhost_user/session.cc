@@ -42,11 +42,29 @@ void Session::admit_client() {
   if (const Result<> opened = open_export(export_name_); !opened) {
     log_warning("refusing the client: " + opened.error().message);
   } else if (is_plain_name(export_name_)) {
-    on_clean_end_ = export_->defer_clean_end();
+    defer_clean_end();
   }
   // An owner whose guest is paused may reconnect without a message.
   std::ignore = claim_attachment(/*is_new_device=*/false);
   start_silence_timer();
+}
+
+void Session::defer_clean_end() {
+  on_clean_end_ = export_->defer_clean_end();
+  plain_name_tokens_ = {export_->get_token()};
+}
+
+// QEMU closes the channel when it removes a device, and can reuse the connection for another.
+void Session::forget_removed_device() {
+  if (!channel_ || !queues_.empty() || !is_closed_by_peer(*settings_.get_back_end_channel())) {
+    return;
+  }
+  channel_.reset();
+  migration_check_.reset();
+  flagged_rings_.clear();
+  settings_ = DeviceSettings(settings_.get_mapper());
+  has_owner_ = false;
+  has_started_with_channel_ = false;
 }
 
 void Session::start_silence_timer() {
@@ -67,7 +85,7 @@ Result<> Session::open_export(const std::string& name) {
 
 void Session::use_export(std::unique_ptr<Volume> admitted) {
   export_ = std::move(admitted);
-  export_->record_client_process(process_.process_id);
+  export_->record_client_process(process_);
   volume_id_ = reload::find_volume_id(export_.get());
   export_->subscribe_to_resize([this] { announce_size(); });
   queue_context_.emplace(BlockQueue::Context{
@@ -149,6 +167,7 @@ Result<> Session::handle_message(Message& message) {
     case kGetFeatures:
       return send_number(kDeviceFeatures | kLoggingFeature | kProtocolFeaturesFeature);
     case kGetProtocolFeatures:
+      forget_removed_device();
       // With memory slots, QEMU omits the memory table from a connection without a handshake.
       // libblkio requires them, and unlike QEMU asks only after kSetOwner.
       return send_number(kProtocolFeatures | (has_owner_ ? kMemorySlotsProtocolFeature : 0));

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "frontend/vhost_user/back_end_channel.h"
 #include "frontend/vhost_user/block_queue.h"
@@ -49,6 +50,8 @@ class Session {
   bool is_drained() const;
   // True unless a message or request is in progress that a successor could not finish.
   bool is_exportable() const;
+  // Call before a reload removes the session. Its client then stays a user of the export.
+  void await_reconnection();
   // The session must then be destroyed.
   void export_connection(proto::reload::VhostUserConnection& state,
                          reload::DescriptorList& descriptors);
@@ -56,6 +59,8 @@ class Session {
  private:
   Result<> open_export(const std::string& name);
   void use_export(std::unique_ptr<Volume> admitted);
+  void defer_clean_end();
+  void forget_removed_device();
   void start_silence_timer();
   WriterOrder::Writer& register_writer();
   void resume_queues();
@@ -103,8 +108,9 @@ class Session {
   std::string halt_cause_;  // Empty unless the queues have failed.
   ThrottledWarning warning_;
 
-  std::unique_ptr<Volume> export_;  // Null for a client that may be a former one.
-  Callback<> on_clean_end_;         // Null unless the plain name was admitted.
+  std::unique_ptr<Volume> export_;              // Null for a client that may be a former one.
+  Callback<> on_clean_end_;                     // Null unless the plain name was admitted.
+  std::vector<ExportToken> plain_name_tokens_;  // The exports of `on_clean_end_`.
   uint64_t volume_id_ = reload::kNoVolumeId;
   std::shared_ptr<void> owner_claim_;
   // Exists from the beginning of a start until its admission, and halts the queues.

@@ -151,6 +151,20 @@ TEST_F(SessionTest, StopReportsNoIndexForARingOfAnEarlierConnection) {
   EXPECT_THAT(client->stop_queues().value(), ElementsAre(1, 0));
 }
 
+TEST_F(SessionTest, HandshakeAfterARemovalStartsWithoutSettings) {
+  ASSERT_TRUE(client->stop_queues());
+  client->close_back_end_channel();
+  const auto features = client->send_request(MessageType::kGetProtocolFeatures);
+  EXPECT_EQ(features.value().parse_payload<uint64_t>().value() & kMemorySlotsProtocolFeature, 0);
+  EXPECT_THAT(client->send_request(MessageType::kGetRingBase, get_object_bytes(RingState{0}))
+                  .value()
+                  .payload,
+              IsEmpty());
+  client->reset_device();
+  ASSERT_TRUE(client->start_queues());
+  EXPECT_EQ(execute_request({.data = {0, 512}}).status, VIRTIO_BLK_S_OK);
+}
+
 TEST_F(SessionTest, AnnouncesASizeThatTheClientMayNotKnow) {
   const auto take_announced_size = [&]() -> uint64_t {
     return client->take_config_change() ? client->read_config()->capacity * kSectorSize : 0;

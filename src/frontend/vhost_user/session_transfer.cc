@@ -46,12 +46,11 @@ void Session::set_draining(bool is_draining) {
 }
 
 bool Session::is_between_messages() const {
-  return !stopping_index_ && !reader_.has_partial_message() &&
-         !(channel_ && channel_->has_partial_reply());
+  return !reader_.has_partial_message() && !(channel_ && channel_->has_partial_reply());
 }
 
 bool Session::is_drained() const {
-  return is_between_messages() &&
+  return !stopping_index_ && is_between_messages() &&
          std::ranges::all_of(queues_, [](const auto& queue) { return queue.second.is_idle(); });
 }
 
@@ -59,12 +58,29 @@ bool Session::is_exportable() const {
   return settings_.get_inflight_region() ? is_between_messages() : is_drained();
 }
 
+void Session::await_reconnection() {
+  if (get_volume_id() != reload::kNoVolumeId) {
+    export_->await_reconnection();
+  }
+}
+
 void Session::export_connection(VhostUserConnection& state, reload::DescriptorList& descriptors) {
   if (get_volume_id() != reload::kNoVolumeId) {
     *state.mutable_lease() = reload::export_lease(*export_);
     if (on_clean_end_ && is_plain_name(state.lease().export_name())) {
-      on_clean_end_();
+      std::exchange(on_clean_end_, nullptr)();
     }
+  }
+  if (on_clean_end_) {
+    state.mutable_ended_tokens()->Add(plain_name_tokens_.begin(), plain_name_tokens_.end());
+    context_.directory.export_ended_uses(plain_name_tokens_);
+    on_clean_end_();
+  }
+  // The successor starts the queue, resubmits its requests, and then handles the stop again.
+  if (stopping_index_) {
+    settings_.cancel_stop(*stopping_index_);
+    *state.mutable_deferred_message() = export_message(
+        {MessageType::kGetRingBase, kVersionFlag}, get_object_bytes(RingState{*stopping_index_}));
   }
   for (auto& [index, queue] : queues_) {
     state.add_started_queue_indexes(index);
@@ -126,9 +142,13 @@ Result<> Session::import_connection(const VhostUserConnection& state,
     }
     use_export(std::move(*handle));
     if (is_plain_name(state.lease().export_name())) {
-      on_clean_end_ = export_->defer_clean_end();
+      defer_clean_end();
     }
     std::ignore = claim_attachment(/*is_new_device=*/false);
+  }
+  if (!state.ended_tokens().empty()) {
+    plain_name_tokens_.assign(state.ended_tokens().begin(), state.ended_tokens().end());
+    on_clean_end_ = context_.directory.import_ended_uses(plain_name_tokens_);
   }
   if (export_ && state.has_migration_check()) {
     migration_check_ = MigrationCheck::resume_check(settings_.get_memory(), export_->get_token());

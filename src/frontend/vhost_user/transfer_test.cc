@@ -64,6 +64,24 @@ TEST_F(TransferTest, StartContinuesAfterAMoveAtEachOfItsMessages) {
   EXPECT_THAT(list_pending_slots(), ElementsAre(3));
 }
 
+TEST_F(TransferTest, SuccessorAnswersAStopAfterItsRequests) {
+  submit_requests(VIRTIO_BLK_T_OUT, {0, 1, 2});
+  complete_request(1);
+  int wait_count = 0;
+  on_client_wait = [&] {
+    if (++wait_count <= 2) {
+      replace_server();
+      EXPECT_THAT(list_pending_slots(), ElementsAre(0, 2));
+    } else {
+      volume.complete_requests();
+    }
+  };
+  const auto indexes = client->stop_queues();
+  ASSERT_TRUE(indexes);
+  EXPECT_THAT(*indexes, ElementsAre(3, 0));
+  EXPECT_THAT(take_completed_slots(), ElementsAre(1, 0, 2));
+}
+
 TEST_F(TransferTest, FirstWriteStillFollowsOlderConnections) {
   FakeSource older(volume.writer_order, *loop);
   client = start_client();

@@ -53,12 +53,16 @@ void GatewayController::fill_finish(reload::Finish& finish) {
   for (const proto::ExportUser& user : exports_.get_users().get_awaited_users()) {
     finish.add_awaited_tokens(user.token());
   }
+  finish.set_are_closed_connections_awaited(true);
 }
 
 void GatewayController::apply_finish(const reload::Finish& finish) {
   exports_.get_plain_names().import_clean_names(finish);
-  exports_.get_users().retain_awaited_users(
-      {finish.awaited_tokens().begin(), finish.awaited_tokens().end()});
+  // The state file's other users have disconnected during the reload.
+  if (finish.are_closed_connections_awaited()) {
+    exports_.get_users().retain_awaited_users(
+        {finish.awaited_tokens().begin(), finish.awaited_tokens().end()});
+  }
 }
 
 }  // namespace steadydisk

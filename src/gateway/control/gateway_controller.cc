@@ -61,9 +61,8 @@ void GatewayController::load_state(const proto::GatewayState& state) {
   if (is_suspended_) {
     exports_.disown_volumes();
   }
-  if (state.boot_id() == environment_.options.boot_id) {
-    exports_.get_users().load_state(state, runtime_.loop.get_time());
-  }
+  exports_.get_users().load_state(state, state.boot_id() == environment_.options.boot_id,
+                                  runtime_.loop.get_time());
   clients_.start_tracking({.name = environment_.options.name,
                            .cluster_id = get_cluster_id(),
                            .session_id = environment_.session_id,

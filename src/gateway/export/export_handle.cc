@@ -102,11 +102,16 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
       }
     }
   }
-  void record_client_process(uint32_t process_id) override {
+  void record_client_process(const ClientAddress& client) override {
     if (has_export_tokens(session_->context_)) {
       for (const ExportUse& use : list_uses()) {
-        user_entries_.push_back(users_.add_connection(use, process_id));
+        user_entries_.push_back(users_.add_connection(use, client));
       }
+    }
+  }
+  void await_reconnection() override {
+    for (const auto& user : std::exchange(user_entries_, {})) {
+      users_.add_awaited_user(*user, session_->context_.pool.get_time());
     }
   }
   void record_clean_end() override { has_ended_cleanly_ = true; }
@@ -117,16 +122,8 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   void subscribe_to_resize(Callback<> on_resize) override { on_resize_ = std::move(on_resize); }
 
   Callback<> defer_clean_end() override {
-    const std::shared_ptr<bool> is_clean(
-        new bool(false), [&context = session_->context_,
-                          usages = std::exchange(plain_name_usages_, {})](const bool* value) {
-          for (const PlainNameTable::UsagePointer& usage : usages) {
-            PlainNameTable::remove_connection(*usage, *value);
-          }
-          delete value;
-          context.on_change();
-        });
-    return [is_clean] { *is_clean = true; };
+    return PlainNameTable::defer_removal(std::exchange(plain_name_usages_, {}),
+                                         [&context = session_->context_] { context.on_change(); });
   }
 
   std::vector<std::string> list_base_names() const override {
@@ -291,7 +288,7 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   std::shared_ptr<VolumeSession> session_;
   PlainNameTable& plain_names_;
   ExportUsers& users_;
-  std::vector<std::shared_ptr<void>> user_entries_;
+  std::vector<std::shared_ptr<const proto::ExportUser>> user_entries_;
   ExportToken token_;
   bool has_plain_name_;
   std::vector<PlainNameTable::UsagePointer> plain_name_usages_;

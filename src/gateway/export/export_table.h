@@ -35,6 +35,7 @@ class ExportTable {
   const proto::ExportMarks& get_marks() const { return plain_names_.get_marks(); }
   PlainNameTable& get_plain_names() { return plain_names_; }
   ExportUsers& get_users() { return users_; }
+  Callback<> import_ended_uses(const std::vector<ExportToken>& tokens);
 
   KeyTable& get_keys() { return keys_; }
   void accept_key(const proto::KeyDelivery& delivery);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <functional>
 #include <list>
@@ -21,13 +23,17 @@ class ExportUsers {
   // The result of fill_state() is outdated. It must only schedule work.
   Callback<> on_change = [] {};
 
-  // The connection is listed until the result is destroyed. `process_id` is zero if unknown.
-  std::shared_ptr<void> add_connection(const ExportUse& use, uint32_t process_id);
+  // The connection is listed until the result is destroyed.
+  std::shared_ptr<const proto::ExportUser> add_connection(const ExportUse& use,
+                                                          const ClientAddress& client);
+  // `import_connections` adds a predecessor's connections. Each stands only for its own user.
+  void adopt_connections(absl::FunctionRef<void()> import_connections);
+  void add_awaited_user(const proto::ExportUser& user, Instant now);
   void fill_state(proto::GatewayState& state) const;
-  // `state` must be of the present boot.
-  void load_state(const proto::GatewayState& state, Instant now);
+  void load_state(const proto::GatewayState& state, bool is_present_boot, Instant now);
 
-  // The users of an earlier process that have yet to reconnect. Their exports may have ended.
+  // The users of an earlier process, or of a reload, that have yet to reconnect. Their exports may
+  // have ended.
   const std::vector<proto::ExportUser>& get_awaited_users() const { return awaited_users_; }
   void forget_absent_users(Instant now, const std::function<bool(uint32_t)>& is_process_running);
   void retain_awaited_users(const std::set<ExportToken>& tokens) {
@@ -39,6 +45,7 @@ class ExportUsers {
   std::list<proto::ExportUser> connected_users_;
   std::vector<proto::ExportUser> awaited_users_;
   Instant reconnection_deadline_;
+  bool is_adopting_ = false;
 };
 
 }  // namespace steadydisk

@@ -93,6 +93,20 @@ void PlainNameTable::remove_connection(Usage& usage, bool is_clean) {
   usage.is_unclean |= !is_clean;
 }
 
+Callback<> PlainNameTable::defer_removal(std::vector<UsagePointer> usages,
+                                         std::function<void()> on_removed) {
+  const std::shared_ptr<bool> is_clean(
+      new bool(false),
+      [usages = std::move(usages), on_removed = std::move(on_removed)](const bool* value) {
+        for (const UsagePointer& usage : usages) {
+          remove_connection(*usage, *value);
+        }
+        delete value;
+        on_removed();
+      });
+  return [is_clean] { *is_clean = true; };
+}
+
 void PlainNameTable::report_clean_marks(proto::GatewayHeartbeat& heartbeat) const {
   for (const auto& [id, usages] : marked_usages_) {
     if (std::ranges::all_of(usages, [](const UsagePointer& usage) {
@@ -104,28 +118,35 @@ void PlainNameTable::report_clean_marks(proto::GatewayHeartbeat& heartbeat) cons
 }
 
 void PlainNameTable::export_clean_names(reload::Finish& finish) const {
+  const auto has_moved = [this](ExportToken token) { return exported_tokens_.contains(token); };
   finish.set_are_marks_from_manager(are_marks_from_manager_);
   for (const auto& [token, usage] : usages_) {
     if (!usage->has_possible_client()) {
-      finish.add_clean_tokens(token);
+      has_moved(token) ? finish.add_moved_tokens(token) : finish.add_clean_tokens(token);
     }
   }
-  for (const auto& [id, usages] : marked_usages_) {
-    if (std::ranges::none_of(usages, &Usage::has_possible_client)) {
-      finish.add_clean_mark_ids(id);
+  for (const proto::ExportMark& mark : marks_.marks()) {
+    if (const auto usages = marked_usages_.find(mark.id());
+        usages != marked_usages_.end() &&
+        std::ranges::none_of(usages->second, &Usage::has_possible_client)) {
+      std::ranges::any_of(mark.tokens(), has_moved) ? finish.add_moved_mark_ids(mark.id())
+                                                    : finish.add_clean_mark_ids(mark.id());
     }
   }
 }
 
 void PlainNameTable::import_clean_names(const reload::Finish& finish) {
   are_marks_from_manager_ = finish.are_marks_from_manager();
-  for (const ExportToken token : finish.clean_tokens()) {
-    if (const auto usage = usages_.find(token); usage != usages_.end()) {
-      usage->second->is_inherited = false;
+  for (const auto* tokens : {&finish.clean_tokens(), &finish.moved_tokens()}) {
+    for (const ExportToken token : *tokens) {
+      if (const auto usage = usages_.find(token); usage != usages_.end()) {
+        usage->second->is_inherited = false;
+      }
     }
   }
   for (const proto::ExportMark& mark : marks_.marks()) {
-    if (std::ranges::count(finish.clean_mark_ids(), mark.id()) == 0) {
+    if (std::ranges::count(finish.clean_mark_ids(), mark.id()) == 0 &&
+        std::ranges::count(finish.moved_mark_ids(), mark.id()) == 0) {
       continue;
     }
     // An export that has ended can get no further client.
@@ -133,9 +154,26 @@ void PlainNameTable::import_clean_names(const reload::Finish& finish) {
     for (const ExportToken token : mark.tokens()) {
       if (const auto usage = usages_.find(token); usage != usages_.end()) {
         usages.push_back(usage->second);
+      } else if (imported_usages_.contains(token)) {
+        usages.push_back(imported_usages_.at(token));
       }
     }
   }
+  imported_usages_.clear();
+}
+
+std::vector<PlainNameTable::UsagePointer> PlainNameTable::import_ended_uses(
+    const std::vector<ExportToken>& tokens) {
+  std::vector<UsagePointer> usages;
+  for (const ExportToken token : tokens) {
+    UsagePointer& usage = usages_.contains(token) ? usages_.at(token) : imported_usages_[token];
+    if (!usage) {
+      usage = std::make_shared<Usage>(Usage{.has_export_ended = true});
+    }
+    ++usage->connection_count;
+    usages.push_back(usage);
+  }
+  return usages;
 }
 
 void PlainNameTable::mark_all_unclean() {
@@ -143,6 +181,7 @@ void PlainNameTable::mark_all_unclean() {
     usage->is_unclean = true;
   }
   marked_usages_.clear();
+  exported_tokens_.clear();
 }
 
 }  // namespace steadydisk

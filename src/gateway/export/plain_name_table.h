@@ -2,10 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
+#include "base/callback.h"
 #include "base/result.h"
 #include "control/export_marks.h"
 #include "reload/participants.h"
@@ -45,12 +48,21 @@ class PlainNameTable {
   // The result is null if no assignment has `token`.
   UsagePointer add_connection(ExportToken token);
   static void remove_connection(Usage& usage, bool is_clean);
+  // Removes a connection once the result is destroyed. Its end is clean if the result has run.
+  static Callback<> defer_removal(std::vector<UsagePointer> usages,
+                                  std::function<void()> on_removed);
   // Adds `clean_mark_ids`.
   void report_clean_marks(proto::GatewayHeartbeat& heartbeat) const;
 
   // These two pass what this process has seen to the successor of a reload.
   void export_clean_names(reload::Finish& finish) const;
   void import_clean_names(const reload::Finish& finish);
+  // As in VolumeDirectory. They precede the two above. The second adds a connection.
+  void export_ended_uses(const std::vector<ExportToken>& tokens) {
+    exported_tokens_.insert(tokens.begin(), tokens.end());
+  }
+  std::vector<UsagePointer> import_ended_uses(const std::vector<ExportToken>& tokens);
+  bool has_exported_uses() const { return !exported_tokens_.empty(); }
   void mark_all_unclean();
 
  private:
@@ -64,6 +76,8 @@ class PlainNameTable {
   absl::flat_hash_map<uint64_t, std::vector<ExportToken>> tokens_;  // By volume_id.
   std::vector<ExportToken> ended_tokens_;                           // Of the current update.
   std::map<uint64_t, std::vector<UsagePointer>> marked_usages_;     // By ExportMark.id.
+  std::set<ExportToken> exported_tokens_;
+  std::map<ExportToken, UsagePointer> imported_usages_;  // Of exports without an assignment.
 };
 
 }  // namespace steadydisk

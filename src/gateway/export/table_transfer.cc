@@ -88,12 +88,17 @@ void ExportTable::import_volumes(const reload::Transfer& transfer,
     encode_header(entry);
     starting_volume_ids_.insert(volume_id);
   }
-  import_connections();
+  users_.adopt_connections(import_connections);
   // Only now, because a released standby keeps its clients, and refuses to be opened.
   for (const proto::reload::Volume& state : transfer.volumes()) {
     entries_.at(state.volume_id()).is_released = state.is_released();
   }
   context_.on_change();
+}
+
+Callback<> ExportTable::import_ended_uses(const std::vector<ExportToken>& tokens) {
+  return PlainNameTable::defer_removal(plain_names_.import_ended_uses(tokens),
+                                       [this] { context_.on_change(); });
 }
 
 void ExportTable::disown_volumes() {
@@ -104,7 +109,7 @@ void ExportTable::disown_volumes() {
 }
 
 void ExportTable::acquire_volumes() {
-  bool has_lost_clients = false;
+  bool has_lost_clients = plain_names_.has_exported_uses();
   for (auto& [volume_id, entry] : entries_) {
     if (std::exchange(entry.is_owned, true)) {
       if (entry.session) {

@@ -77,7 +77,7 @@ inline Result<> register_client(GatewayHost& gateway, std::unique_ptr<Volume>& h
   return gateway.get_client_registry()
       ->register_client(*handle, address)
       .map([&](std::unique_ptr<nbd::ClientRegistration> registration) {
-        handle->record_client_process(address.process_id);
+        handle->record_client_process(address);
         handle = std::make_unique<RegisteredVolume>(std::move(handle), std::move(registration));
       });
 }
