@@ -250,7 +250,14 @@ class ControllerService final : public spec::Controller::Service {
           proto::AdminRequest resize;
           resize.mutable_resize_volume()->set_name(volume.info.name());
           resize.mutable_resize_volume()->set_size_bytes(size_bytes);
-          return cluster.change_volume(volume, std::move(resize)).map([](const auto&) {});
+          return cluster.change_volume(volume, std::move(resize))
+              .map([](const auto&) {})
+              .map_error([](const grpc::Status& error) {
+                // For this call, that code means that only a volume without users can grow.
+                return error.error_code() == grpc::FAILED_PRECONDITION
+                           ? grpc::Status(grpc::ABORTED, error.error_message())
+                           : error;
+              });
         });
   }
 

@@ -154,13 +154,13 @@ Result<std::vector<Mount>> list_mounts(const std::string& device_path) {
 Result<> mount_file_system(const std::string& device_path, const fs::path& path,
                            const std::vector<std::string>& flags, bool is_for_reader) {
   // By default ext4 continues after an error, although a device can return after a timeout.
-  const std::string options =
-      absl::StrCat("errors=remount-ro", flags.empty() ? "" : ",", absl::StrJoin(flags, ","));
-  const bool has_read_only_flag = absl::StrContains(options + ",", ",ro,");
+  const std::string options = absl::StrCat("errors=remount-ro", flags.empty() ? "" : ",",
+                                           absl::StrJoin(flags, ","), is_for_reader ? ",ro" : "");
+  const bool is_read_only = absl::StrContains(options + ",", ",ro,");
   return check_no_mount_point(path)
       .and_then([&] { return is_device_blank(device_path); })
       .and_then([&](bool is_blank) -> Result<> {
-        if (is_blank && (is_for_reader || has_read_only_flag)) {
+        if (is_blank && is_read_only) {
           return make_error(ErrorCode::kFailedPrecondition,
                             "{} is blank, and a read-only request does not format it", device_path);
         }
@@ -168,7 +168,7 @@ Result<> mount_file_system(const std::string& device_path, const fs::path& path,
           return run_checked(
               {"mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-E", "nodiscard", device_path});
         }
-        return has_read_only_flag ? Result<>() : repair_file_system(device_path);
+        return is_read_only ? Result<>() : repair_file_system(device_path);
       })
       .and_then([&] {
         return run_checked({"mount", "-t", "ext4", "-o", options, device_path, path});

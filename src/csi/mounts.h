@@ -21,8 +21,9 @@ struct Mount {
 
 Result<std::vector<Mount>> list_mounts(const std::string& device_path);
 
-// Creates an ext4 file system first, if the device is blank. That fails with kFailedPrecondition
-// if `is_for_reader`, or with the flag "ro". Without that flag, it repairs an existing one first.
+// The mount is read-only if `is_for_reader`, or with the flag "ro", and then fails with
+// kFailedPrecondition for a blank device. Otherwise it first creates or repairs the ext4 file
+// system.
 Result<> mount_file_system(const std::string& device_path, const std::filesystem::path& path,
                            const std::vector<std::string>& flags, bool is_for_reader);
 // Grows a mounted file system to the size of its device.

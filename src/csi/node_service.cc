@@ -80,6 +80,10 @@ CallResult<> check_node_capability(const auto& request) {
                           grpc::FAILED_PRECONDITION);
 }
 
+bool is_for_reader(const spec::NodeStageVolumeRequest& request) {
+  return request.volume_capability().access_mode().mode() == AccessMode::SINGLE_NODE_READER_ONLY;
+}
+
 Result<> mount_device(const NbdDevice& device, const spec::NodeStageVolumeRequest& request) {
   const fs::path path = request.staging_target_path();
   const auto& flags = request.volume_capability().mount().mount_flags();
@@ -88,14 +92,13 @@ Result<> mount_device(const NbdDevice& device, const spec::NodeStageVolumeReques
     return request.volume_capability().has_block()
                ? bind_path(device.get_path(), LocalVolume::get_staged_node(path), false)
                : mount_file_system(device.get_path(), path, {flags.begin(), flags.end()},
-                                   request.volume_capability().access_mode().mode() ==
-                                       AccessMode::SINGLE_NODE_READER_ONLY);
+                                   is_for_reader(request));
   });
 }
 
 // A clone can be larger than its source. A file system that cannot grow is still usable.
 void grow_staged_volume(const NbdDevice& device, const spec::NodeStageVolumeRequest& request) {
-  if (request.volume_capability().has_mount()) {
+  if (request.volume_capability().has_mount() && !is_for_reader(request)) {
     grow_file_system(device.get_path()).or_else([&](const Error& error) {
       spdlog::warn("cannot grow volume '{}': {}", request.volume_id(), error.message);
     });
@@ -324,7 +327,13 @@ class NodeService final : public spec::Node::Service {
     return guard_.run_call(
         "NodeExpandVolume", id, {{"volume_id", id.empty()}, {"volume_path", path.empty()}}, [&] {
           return check_expansion_capability(*request)
-              .and_then([&] { return read_mounted_volume(id, path); })
+              .and_then([&] {
+                // kubelet can pass the path of a pod that has ended.
+                CallResult<LocalVolume> volume = read_mounted_volume(id, path);
+                return volume || request->staging_target_path().empty()
+                           ? volume
+                           : read_mounted_volume(id, request->staging_target_path());
+              })
               .and_then(
                   [&](const auto& volume) { return expand_volume(volume, *request, *response); });
         });

@@ -262,6 +262,16 @@ def test_delayed_unpublication_keeps_a_newer_attachment(make_cluster):
         handle.pwrite(bytes(512), 0)
 
 
+def test_expansion_during_a_migration_can_be_repeated(plugin):
+    volume = plugin.create_volume("vm", parameters=MIGRATION)
+    for node_id in ("gateway-0", "gateway-1"):
+        plugin.publish_volume(volume, node_id, SHARED_BLOCK, volume_context=MIGRATION)
+    expansion = dict(volume_id=volume, capacity_range={"required_bytes": 2 * MIB})
+    assert plugin.get_code("ControllerExpandVolume", **expansion) == "ABORTED"
+    plugin.unpublish_volume(volume, "gateway-0")
+    assert plugin.get_code("ControllerExpandVolume", **expansion) == "OK"
+
+
 def test_file_system_volume_has_space_for_a_journal(plugin):
     for name, capability, limit_bytes, expected_bytes in [
             ("a", FILE_SYSTEM, 0, 8 * MIB), ("b", FILE_SYSTEM, 4 * MIB, MIB), ("c", BLOCK, 0, MIB)]:

@@ -220,6 +220,30 @@ def test_file_system_without_a_journal_keeps_a_synchronized_file(controller, att
         staged.unstage_volume()
 
 
+def test_file_system_with_an_error_is_read_only_for_a_reader_and_then_expanded(
+        controller, node, attach_volume):
+    volume = attach_volume(controller.create_volume("failed", 16 * MIB), FILE_SYSTEM)
+    volume.stage_and_publish("a")
+    volume.run_command(
+        "echo test >/sys/fs/ext4/$(basename $(findmnt -n -o SOURCE a))/trigger_fs_error")
+    volume.unpublish_target("a")
+    volume.unstage_volume()
+    assert volume.get_stage_code(
+        volume_capability=make_capability("SINGLE_NODE_READER_ONLY", mount={})) == "OK"
+    assert volume.run_command("findmnt -n -o OPTIONS staging").startswith("ro,")
+    volume.unstage_volume()
+
+    volume.stage_and_publish("a")
+    size_range = {"required_bytes": 64 * MIB}
+    controller.call_method("ControllerExpandVolume", volume_id=volume.id, capacity_range=size_range)
+    # kubelet passes the last pod's path, even if that pod has ended.
+    node.call_method("NodeExpandVolume", capacity_range=size_range,
+                     volume_path=f"{volume.directory}/ended", **volume.staging)
+    assert volume.get_usage("a")[0].total > 48 * MIB
+    volume.unpublish_target("a")
+    volume.unstage_volume()
+
+
 def test_block_volume_is_expanded_migrated_and_never_formatted(
         kubernetes, controller, node, attach_volume):
     volume_id = controller.create_volume("vm", 16 * MIB, parameters=MIGRATION)
