@@ -40,6 +40,7 @@ class Core {
   virtual void suspend_control() = 0;
   // Also fences the volumes that this process does not own, so the peer must have ended.
   virtual void resume_control() = 0;
+  virtual bool are_groups_loaded() const = 0;
 
   // For the predecessor.
   virtual Result<bool> poll_state_saved() const = 0;
@@ -54,7 +55,6 @@ class Core {
   virtual void fill_finish(Finish& finish) = 0;
 
   // For the successor.
-  virtual bool are_groups_loaded() const = 0;
   // True once each node of its groups has answered or is suspect.
   virtual bool poll_nodes_connected() = 0;
   virtual void import_volumes(const Transfer& transfer,

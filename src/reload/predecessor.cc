@@ -10,6 +10,7 @@ namespace steadydisk::reload {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 1s;
+constexpr Duration kLoadTimeout = 5s;
 constexpr Duration kSaveTimeout = 5s;
 constexpr Duration kPollInterval = 1ms;
 constexpr Duration kDrainPollInterval = 25us;
@@ -72,13 +73,23 @@ void Predecessor::handle_hello(const proto::reload::Hello& hello, DescriptorList
   offer_message_.mutable_offer()->set_version(version);
   successor_process_id_ = hello.process_id();
   channel_.set_peer_process(descriptors.take_descriptor(hello.process_descriptor()));
+  wait_for_volumes(loop_.get_time() + kLoadTimeout);
+}
+
+// The successor has no manager, and so cannot get a key that this process still awaits.
+void Predecessor::wait_for_volumes(Instant deadline) {
+  if (!participants_.core->are_groups_loaded() && loop_.get_time() < deadline) {
+    timer_.start(kPollInterval, [this, deadline] { wait_for_volumes(deadline); });
+    return;
+  }
   participants_.set_front_ends_suspended(true);
   wait_for_listeners(loop_.get_time() + kHandshakeTimeout);
 }
 
 // No client may open an export after the last save, since its unit may have moved by then.
 void Predecessor::wait_for_listeners(Instant deadline) {
-  if (!std::ranges::all_of(participants_.front_ends, &FrontEnd::are_listeners_idle) &&
+  if (!(std::ranges::all_of(participants_.front_ends, &FrontEnd::are_listeners_idle) &&
+        participants_.core->are_groups_loaded()) &&
       loop_.get_time() < deadline) {
     timer_.start(kPollInterval, [this, deadline] { wait_for_listeners(deadline); });
     return;

@@ -45,6 +45,7 @@ class Predecessor {
 
   void handle_message(const Message& message, DescriptorList& descriptors);
   void handle_hello(const proto::reload::Hello& hello, DescriptorList& descriptors);
+  void wait_for_volumes(Instant deadline);
   void wait_for_listeners(Instant deadline);
   void wait_for_save(Instant deadline);
   void start_drain();

@@ -22,9 +22,10 @@ from faults.connection import Connection, RequestError
 from faults.history import BLOCK_SIZE, DISCONNECTED
 from faults.injector import pause_processes
 from faults.vhost_user_connection import VhostUserConnection
-from support.cluster import (MIB, TIMEOUT_SECONDS, Cluster, assert_failure,
+from support.cluster import (BINARY, MIB, TIMEOUT_SECONDS, Cluster, assert_failure,
                              connect_new_client, run_steadydisk, wait_until)
 from support.nbd_client import NbdClient
+from support.relay import Relay
 from support.stepped_reload import SteppedReload
 from support.tls import TlsCluster
 
@@ -379,6 +380,43 @@ def test_client_of_an_ended_export_can_end_cleanly_after_reloads(cluster: Cluste
         wait_until(lambda: is_plain_name_clean(cluster, name), f"{name} is clean")
     for name in ("connected", "unclean"):
         assert not is_plain_name_clean(cluster, name)
+
+
+def test_reload_waits_for_the_key_of_a_new_attachment(make_cluster: Callable[[], Cluster]) -> None:
+    cluster = make_cluster()
+    cluster.start_cluster(capacity="64MiB", tls=True, is_encrypted=True)
+    cluster.run_command("volume", "create", "disk", "--size", MIB)
+    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
+        secure = TlsCluster(stack, cluster, is_running=True)
+        relay = Relay(stack, secure.manager_address)
+        log_path = cluster.directory / "logs/relayed.log"
+        log = stack.enter_context(log_path.open("a"))
+        command = [BINARY, "gateway", "--name", "relayed", "--managers", relay.address,
+                   "--data-directory", cluster.directory / "relayed",
+                   "--tls-directory", secure.issue_credential("gateway", "relayed")]
+
+        def start_gateway(*options: str) -> subprocess.Popen[bytes]:
+            process = stack.enter_context(subprocess.Popen([*command, *options], stderr=log))
+            stack.callback(process.kill)
+            return process
+
+        predecessor = start_gateway()
+        wait_until(lambda: len(cluster.get_status()["gateways"]) == 2, "the gateway has joined")
+        cluster.wait_until_healthy()
+        relay.pause_forwarding()
+        attach = executor.submit(cluster.run_command, "volume", "attach", "disk",
+                                 "--gateway", "relayed", check=False)
+        wait_until(lambda: attach.done()
+                   or b"disk" in (cluster.directory / "relayed/gateway.state").read_bytes(),
+                   "the gateway has the assignment")
+        successor = start_gateway("--take-over")
+        wait_until(lambda: "handing over" in log_path.read_text(), "the reload has begun")
+        relay.resume_forwarding()
+        wait_until(lambda: predecessor.poll() is not None or successor.poll() is not None,
+                   "the reload has ended")
+        assert predecessor.poll() == 0
+        attach.result()
+        cluster.run_command("volume", "detach", "disk", "--force")  # Erases the cached key.
 
 
 def test_refused_reload_names_its_cause(cluster: Cluster, load: Load) -> None:
