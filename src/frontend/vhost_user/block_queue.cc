@@ -157,9 +157,11 @@ Result<> BlockQueue::open_ring() {
 }
 
 std::span<std::byte> BlockQueue::take_part(const ScatterList& list, uint64_t offset,
-                                           std::span<std::byte> bytes) {
+                                           std::span<std::byte> bytes, size_t end_cost) {
+  const size_t range_count = std::clamp<size_t>(
+      (end_cost - std::min(end_cost, step_cost_)) / kMinRangeCost, 1, kMaxPartRangeCount);
   const ScatterList::Part part =
-      list.measure_part(offset, {std::min(bytes.size(), kMaxPhaseCost), kMaxPartRangeCount});
+      list.measure_part(offset, {std::min(bytes.size(), kMaxPhaseCost), range_count});
   step_cost_ += std::max(part.size_bytes, part.range_count * kMinRangeCost);
   return bytes.first(part.size_bytes);
 }
@@ -190,7 +192,7 @@ Result<> BlockQueue::fetch_requests() {
     }
     const auto part =
         take_part(request.chain.readable, BlockCommand::kDataOffset + request.input_offset,
-                  request.input.get_bytes().subspan(request.input_offset));
+                  request.input.get_bytes().subspan(request.input_offset), kMaxPhaseCost);
     if (Result<> copied = request.chain.readable
                               .read_bytes(*settings_.memory,
                                           BlockCommand::kDataOffset + request.input_offset, part)
@@ -331,7 +333,8 @@ Result<> BlockQueue::deliver_results() {
     step_cost_ += kRequestCost + destination.get_range_count();
     if (!request->output.empty()) {
       Buffer& buffer = request->output.back();
-      const auto part = take_part(destination, request->output_offset, buffer.get_bytes());
+      const auto part = take_part(destination, request->output_offset, buffer.get_bytes(),
+                                  start_cost + kMaxPhaseCost);
       if (Result<> copied =
               destination.write_bytes(*settings_.memory, request->output_offset, part);
           !copied) {

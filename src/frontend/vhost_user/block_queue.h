@@ -78,9 +78,10 @@ class BlockQueue final : public QueueScheduler::Task {
   Result<> advance_requests();
   Result<> open_ring();
   Result<> check_access() const;
-  // Returns the prefix of `bytes` that one copy at `offset` may take, and adds its cost.
+  // Returns the prefix of `bytes` that one copy at `offset` may take, and adds its cost. Its phase
+  // ends when step_cost_ reaches `end_cost`.
   std::span<std::byte> take_part(const ScatterList& list, uint64_t offset,
-                                 std::span<std::byte> bytes);
+                                 std::span<std::byte> bytes, size_t end_cost);
   Result<> fetch_requests();
   // Returns false if the ring has no request.
   Result<bool> parse_next_request();
