@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <set>
 
@@ -19,12 +20,13 @@ struct FakeSource final : WriterOrder::Source {
   bool is_abandoned() const override { return has_client_closed; }
   bool is_remote() const override { return uses_tcp; }
   WriterOrder::InputPoll track_unread_input() override {
-    return [this] { return input_state; };
+    return [this, reference = poll_reference] { return input_state; };
   }
   void close_for_newer_writer(std::string_view /*cause*/) override { writer.reset(); }
 
   bool has_client_closed = false;
   bool uses_tcp = false;
+  std::shared_ptr<int> poll_reference = std::make_shared<int>();  // Each InputPoll has a copy.
   WriterOrder::InputState input_state = WriterOrder::InputState::kPending;
   std::optional<WriterOrder::Writer> writer;  // Empty after the close.
 };

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <latch>
+#include <list>
 
 #include "frontend/vhost_user/server_fixture.h"
 #include "posix/descriptor_passing.h"
@@ -138,6 +139,19 @@ TEST_F(SessionTest, FirstWriteOfEachStartFollowsOlderConnections) {
   run_until([&] { return volume.requests.size() == 2; });
   EXPECT_FALSE(remote.writer);
   EXPECT_TRUE(open.writer);
+}
+
+TEST_F(SessionTest, NewerWritersShareTheStateOfAnOlderConnection) {
+  FakeSource older(volume.writer_order, *loop);
+  std::list<WriterOrder::Writer> writers;
+  for (int index = 0; index < 100; ++index) {
+    writers.emplace_back(volume.writer_order, *loop, /*source=*/nullptr, [] {})
+        .follow_older_writers();
+  }
+  EXPECT_LE(older.poll_reference.use_count(), 3);
+  EXPECT_TRUE(std::ranges::none_of(writers, &WriterOrder::Writer::poll_mutation_allowed));
+  older.input_state = WriterOrder::InputState::kSubmitted;
+  EXPECT_TRUE(std::ranges::all_of(writers, &WriterOrder::Writer::poll_mutation_allowed));
 }
 
 TEST_F(SessionTest, StopReportsNoIndexForARingOfAnEarlierConnection) {
