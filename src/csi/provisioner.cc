@@ -401,7 +401,7 @@ CallResult<proto::SnapshotInfo> Provisioner::take_snapshot(const VolumeView& vol
   proto::AdminRequest request;
   *request.mutable_create_snapshots()->add_names() = parse_snapshot_id(id);
   request.mutable_create_snapshots()->set_if_not_exists(true);
-  const CallResult<proto::SnapshotInfo> snapshot =
+  CallResult<proto::SnapshotInfo> snapshot =
       cluster_.change_volume(volume, std::move(request)).and_then([&](const proto::AdminReply&) {
         return cluster_.get_snapshot(id);
       });
