@@ -30,6 +30,7 @@ struct Subject {
   PendingChanges* pending_changes = nullptr;  // Of a volume, or a snapshot's volume.
   uint64_t snapshot_id = 0;
   bool is_volume = false;
+  bool is_attachment = false;  // `stamp` is a volume's attachment_stamp.
 };
 
 // Names that do not exist are omitted. Planning the request reports them.
@@ -139,7 +140,8 @@ class SubjectResolver {
            .stamp = stamp,
            .save_record = [&record](CatalogWriter& writer) { writer.put_record(record); },
            .pending_changes = &volume.pending_changes,
-           .is_volume = true});
+           .is_volume = true,
+           .is_attachment = access == Access::kChangeAttachment});
     };
     const bool is_deletion = access == Access::kDelete;
     if (access == Access::kUse) {
@@ -262,9 +264,21 @@ bool is_stamp_later(const Request& request, const proto::RequestStamp& stamp) {
          stamp.request_id() != request.request_id();
 }
 
-// An abort and a gateway's fence do this in their tasks.
+// True if a request since the issue of this one has asked for another state.
+bool has_later_conflict(const Request& request, const proto::RequestStamp& stamp) {
+  return is_stamp_later(request, stamp) &&
+         (!has_same_target(request, stamp) ||
+          stamp.conflicting_id() >= request.issue_clock().next_id());
+}
+
+// A migration's abort, a gateway's fence, a revert and a regrouping also do this in their tasks.
 void cancel_opposite_changes(const Request& request, const Subject& subject) {
   PendingChanges& changes = *subject.pending_changes;
+  // A revert that started now would discard what this request leads to. A promotion is a revert.
+  if (subject.is_attachment && !request.has_revert_volumes() &&
+      request.change_standbys().action() != proto::ChangeStandbys::PROMOTE) {
+    changes.cancel_changes(PendingChange::kRevert);
+  }
   if (request.has_attach_volumes()) {
     changes.cancel_changes(PendingChange::kDetach, subject.snapshot_id);
   } else if (request.detach_volumes().force()) {
@@ -277,9 +291,10 @@ void cancel_opposite_changes(const Request& request, const Subject& subject) {
   }
 }
 
-// Another request's later stamp stays, or a repetition of this one would pass for the latest.
+// Each request that can take effect outdates the earlier revisions. One with a later conflict has
+// none, and leaves the stamp, or its repetition would pass for the latest request.
 void update_stamp(const Request& request, uint64_t id, proto::RequestStamp& stamp) {
-  if (is_stamp_later(request, stamp)) {
+  if (has_later_conflict(request, stamp)) {
     return;
   }
   if (!has_same_target(request, stamp)) {
@@ -375,11 +390,11 @@ bool is_resent_across(const Request& request, uint64_t id) {
          id >= request.issue_clock().next_id();
 }
 
-void stamp_subjects(ClusterState& state, const Request& request,
-                    const RequestDescriptor& descriptor) {
+std::vector<VolumeId> stamp_subjects(ClusterState& state, const Request& request,
+                                     const RequestDescriptor& descriptor) {
   // A deleted object has no stamp, and until then one would only refuse an equal request.
   if (has_access(descriptor, Access::kDelete)) {
-    return;
+    return {};
   }
   if (GatewayState* gateway = state.find_gateway(request.fence_gateway().name());
       gateway != nullptr && !gateway->is_removed) {
@@ -387,27 +402,30 @@ void stamp_subjects(ClusterState& state, const Request& request,
     state.save_gateway(*gateway);
   }
   uint64_t id = 0;
+  std::vector<VolumeId> deferred_ids;
   const std::vector<Subject> subjects = SubjectResolver(state, request, descriptor).take_subjects();
   for (const Subject& subject : subjects) {
     if (subject.stamp != nullptr) {
       id = id != 0 ? id : state.allocate_id();
       // A delayed detach is admitted for a detached volume, but has preceded a pending attach.
-      if (subject.pending_changes != nullptr && !is_stamp_later(request, *subject.stamp)) {
+      if (subject.pending_changes != nullptr && !has_later_conflict(request, *subject.stamp)) {
         cancel_opposite_changes(request, subject);
       }
       update_stamp(request, id, *subject.stamp);
       if (!subject.is_volume || subjects.size() <= kMaxVolumesSavedAtOnce) {
         subject.save_record(state.get_writer());
+      } else {
+        state.defer_volume_save(subject.id);
+        deferred_ids.push_back(subject.id);
       }
     }
   }
+  return deferred_ids;
 }
 
 Result<> check_stamp(const Request& request, const proto::RequestStamp& stamp,
                      std::string_view kind, std::string_view name) {
-  const bool have_later_requests_agreed =
-      has_same_target(request, stamp) && stamp.conflicting_id() < request.issue_clock().next_id();
-  if (is_stamp_later(request, stamp) && !have_later_requests_agreed) {
+  if (has_later_conflict(request, stamp)) {
     return refuse_outdated_request(kind, name, "changed");
   }
   return {};

@@ -3,6 +3,7 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_copy.h"
+#include "manager/tasks/backup_requests.h"
 #include "manager/tasks/clone_space.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/key_tasks.h"
@@ -59,6 +60,18 @@ Result<proto::VolumeRecord> make_volume_record(ClusterState& state,
   proto::VolumeRecord record;
   record.set_size_bytes(request.size_bytes());
   record.set_consistency_group(request.consistency_group());
+  if (request.has_first_import()) {
+    Result<proto::ImportState> import_state =
+        request.has_origin()
+            ? make_error(ErrorCode::kInvalidArgument, "a clone cannot have a first_import")
+            : make_import_state(request.first_import());
+    if (!import_state) {
+      return tl::unexpected(import_state.error());
+    }
+    import_state->set_has_created_volume(true);
+    import_state->set_abort_deletes_volume(request.first_import().deletes_volume());
+    *record.mutable_import_state() = std::move(*import_state);
+  }
   if (request.has_origin()) {
     const proto::SnapshotName& name = request.origin();
     const auto origin = find_ready_snapshot(state, name.volume(), name.snapshot());
@@ -164,8 +177,11 @@ struct CreationBatch {
 class CreateVolumeTask final : public AdminTask {
  public:
   CreateVolumeTask(const AdminContext& context, std::shared_ptr<CreationBatch> batch,
-                   proto::VolumeRecord record)
-      : AdminTask(context, record.name()), batch_(std::move(batch)), record_(std::move(record)) {
+                   uint32_t name_index, proto::VolumeRecord record)
+      : AdminTask(context, record.name()),
+        batch_(std::move(batch)),
+        name_index_(name_index),
+        record_(std::move(record)) {
     if (record_.has_origin()) {
       origin_id_ = get_referenced_snapshot(state_, record_.origin()).id();
     }
@@ -214,8 +230,11 @@ class CreateVolumeTask final : public AdminTask {
   }
 
   void fill_reply(proto::AdminReply& reply) const override {
-    *reply.add_volumes() =
-        make_volume_info(state_, *state_.find_volume(record_.id()), /*with_groups=*/false);
+    const VolumeState& volume = state_.get_volume(record_.id());
+    *reply.add_volumes() = make_volume_info(state_, volume, /*with_groups=*/false);
+    if (volume.record.create_request_id() != record_.create_request_id()) {
+      reply.add_unchanged_name_indexes(name_index_);
+    }
   }
 
  private:
@@ -284,11 +303,16 @@ class CreateVolumeTask final : public AdminTask {
       record_.set_initial_snapshot_epoch(record_.snapshot_epoch());
     }
     record_.set_lacks_origin_evidence(record_.has_origin());
-    state_.add_volume(record_, [&] { return context_.planner.plan_new_group().value(); });
+    VolumeState& volume =
+        state_.add_volume(record_, [&] { return context_.planner.plan_new_group().value(); });
+    if (record_.has_import_state()) {
+      set_import_mark(state_, volume, /*is_unfinished=*/true);
+    }
     return {};
   }
 
   std::shared_ptr<CreationBatch> batch_;
+  uint32_t name_index_;
   proto::VolumeRecord record_;
   uint64_t origin_id_ = 0;
   KeyWrapping key_wrapping_;
@@ -390,27 +414,31 @@ Result<AdminTasks> plan_volume_creation(const AdminContext& context,
           }
           record->set_name(name);
           record->set_create_request_id(request_id);
-          tasks.push_back(std::make_unique<CreateVolumeTask>(context, batch, std::move(*record)));
+          tasks.push_back(
+              std::make_unique<CreateVolumeTask>(context, batch, tasks.size(), std::move(*record)));
         }
         return tasks;
       });
 }
 
 Result<AdminTasks> plan_volume_deletion(const AdminContext& context,
-                                        const proto::DeleteVolumes& request, uint64_t request_id) {
+                                        const proto::DeleteVolumes& request, uint64_t request_id,
+                                        proto::AdminReply& reply) {
   if (Result<> valid = validate_name_list({request.names().begin(), request.names().end()});
       !valid) {
     return tl::unexpected(valid.error());
   }
   const proto::DeletionRecord* first_attempt = context.state.find_deletion(request_id);
   AdminTasks tasks;
-  for (const std::string& name : request.names()) {
+  for (int index = 0; index < request.names_size(); ++index) {
+    const std::string& name = request.names(index);
     const VolumeState* volume = context.state.find_volume(name);
     if (first_attempt != nullptr &&
         (volume == nullptr || volume->record.id() >= first_attempt->next_id())) {
       continue;
     }
     if (volume == nullptr && request.if_exists()) {
+      reply.add_unchanged_name_indexes(index);
       continue;
     }
     if (volume == nullptr) {
