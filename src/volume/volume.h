@@ -11,6 +11,7 @@
 #include "volume/block_device.h"
 #include "volume/change_source.h"
 #include "volume/export_lease.h"
+#include "volume/writer_order.h"
 
 // The interface between the gateway and its front ends, such as NBD.
 namespace steadydisk {
@@ -18,7 +19,11 @@ namespace steadydisk {
 struct PeerIdentity;
 
 // One client connection's handle on a volume or snapshot.
-class Volume : public BlockDevice, public ChangeSource, public ExportLease {};
+class Volume : public BlockDevice, public ChangeSource, public ExportLease {
+ public:
+  // Common to all handles of the export, and valid as long as this one.
+  virtual WriterOrder& get_writer_order() = 0;
+};
 
 class VolumeDirectory {
  public:
@@ -42,6 +47,14 @@ class VolumeDirectory {
   // Reports the present attachments, standbys included, and then each change, until the result is
   // destroyed. `on_change` runs from the event loop, so a later change may have happened already.
   virtual std::shared_ptr<void> subscribe_to_attachments(AttachmentHandler on_change) = 0;
+
+  // A reload moves a connection that has used the plain names of these exports, and whose own has
+  // ended. The predecessor calls the first, and records a clean end. The successor calls the
+  // second, whose result is as in ExportLease::defer_clean_end().
+  virtual void export_ended_uses(const std::vector<ExportToken>& /*tokens*/) {}
+  virtual Callback<> import_ended_uses(const std::vector<ExportToken>& /*tokens*/) {
+    return nullptr;
+  }
 };
 
 }  // namespace steadydisk

@@ -2,6 +2,7 @@
 
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "frontend/nbd/block_status.h"
 #include "frontend/nbd/session.h"
@@ -17,6 +18,21 @@ constexpr size_t kMaxCopiedPayloadBytes = 128 << 10;
 constexpr Duration kPayloadTimeout = 1s;
 
 }  // namespace
+
+Session::Session(const Context& context, std::unique_ptr<Connection> connection,
+                 Callback<> on_finished, Export target, const proto::reload::NbdConnection& state)
+    : Session(context, std::move(connection), std::move(on_finished), std::move(target)) {
+  start_transmission();
+  const auto input = std::as_bytes(std::span(state.input()));
+  backlog_.assign(input.begin(), input.end());
+  is_blocked_ = true;
+  progress_time_ = input_time_ = context.loop.get_time();
+  if (writer_ && state.has_mutated()) {
+    writer_->allow_mutations();
+  } else if (writer_ && state.awaits_older_connections()) {
+    writer_->follow_older_writers();
+  }
+}
 
 uint64_t Session::get_volume_id() const {
   return export_.volume && !export_.volume->has_ended() ? volume_id_ : reload::kNoVolumeId;
@@ -46,10 +62,22 @@ bool Session::is_drained() const {
                      : dynamic_cast<TransferableConnection&>(*connection_).is_releasable();
 }
 
+void Session::await_reconnection() {
+  if (get_volume_id() != reload::kNoVolumeId && state_ != State::kDisconnecting) {
+    export_.volume->await_reconnection();
+  }
+}
+
 void Session::export_connection(proto::reload::NbdConnection& state,
                                 reload::DescriptorList& descriptors) {
   if (get_volume_id() != reload::kNoVolumeId) {
     *state.mutable_lease() = reload::export_lease(*export_.volume);
+  } else {
+    const std::vector<ExportToken> tokens =
+        export_.volume ? reload::list_plain_name_tokens(*export_.volume) : export_.ended_tokens;
+    state.mutable_ended_tokens()->Add(tokens.begin(), tokens.end());
+    context_.directory.export_ended_uses(tokens);
+    record_clean_end();
   }
   state.set_plain_name(export_.name);
   state.set_size_bytes(export_.geometry.size_bytes);
@@ -57,6 +85,7 @@ void Session::export_connection(proto::reload::NbdConnection& state,
   state.set_has_structured_replies(export_.has_structured_replies);
   state.mutable_contexts()->Add(export_.contexts.begin(), export_.contexts.end());
   state.set_has_mutated(has_mutated());
+  state.set_awaits_older_connections(writer_ && writer_->has_pending_predecessor());
 
   std::string& input = *state.mutable_input();
   const auto append_input = [&](std::span<const std::byte> bytes, size_t missing_size) {
@@ -80,6 +109,8 @@ Result<Export> reopen_export(const Session::Context& context,
                 .geometry = {state.size_bytes(), state.is_read_only()}};
   target.contexts.assign(state.contexts().begin(), state.contexts().end());
   if (!state.has_lease()) {
+    target.ended_tokens.assign(state.ended_tokens().begin(), state.ended_tokens().end());
+    target.on_clean_end = context.directory.import_ended_uses(target.ended_tokens);
     return target;
   }
   return context.directory.open_volume(state.lease().export_name())
@@ -89,7 +120,7 @@ Result<Export> reopen_export(const Session::Context& context,
         return reload::import_lease(state.lease(), *target.volume);
       })
       .map([&] {
-        target.volume->record_client_process(address.process_id);
+        target.volume->record_client_process(address);
         if (context.registry != nullptr) {
           target.registration = context.registry->adopt_client(*target.volume, address);
         }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <list>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -33,6 +34,7 @@ class BlockQueue final : public QueueScheduler::Task {
     QueueScheduler::Account account;
     size_t waiting_write_count = 0;  // Writes that wait for free space.
     bool is_draining = false;  // No queue takes a new request. Call resume_requests() afterwards.
+    std::unique_ptr<WriterOrder::Writer> writer;  // Replaced at each start of the device.
   };
 
   struct ClosedRing {
@@ -76,9 +78,10 @@ class BlockQueue final : public QueueScheduler::Task {
   Result<> advance_requests();
   Result<> open_ring();
   Result<> check_access() const;
-  // Returns the prefix of `bytes` that one copy at `offset` may take, and adds its cost.
+  // Returns the prefix of `bytes` that one copy at `offset` may take, and adds its cost. Its phase
+  // ends when step_cost_ reaches `end_cost`.
   std::span<std::byte> take_part(const ScatterList& list, uint64_t offset,
-                                 std::span<std::byte> bytes);
+                                 std::span<std::byte> bytes, size_t end_cost);
   Result<> fetch_requests();
   // Returns false if the ring has no request.
   Result<bool> parse_next_request();

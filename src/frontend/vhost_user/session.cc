@@ -42,11 +42,29 @@ void Session::admit_client() {
   if (const Result<> opened = open_export(export_name_); !opened) {
     log_warning("refusing the client: " + opened.error().message);
   } else if (is_plain_name(export_name_)) {
-    on_clean_end_ = export_->defer_clean_end();
+    defer_clean_end();
   }
   // An owner whose guest is paused may reconnect without a message.
   std::ignore = claim_attachment(/*is_new_device=*/false);
   start_silence_timer();
+}
+
+void Session::defer_clean_end() {
+  on_clean_end_ = export_->defer_clean_end();
+  plain_name_tokens_ = {export_->get_token()};
+}
+
+// QEMU closes the channel when it removes a device, and can reuse the connection for another.
+void Session::forget_removed_device() {
+  if (!channel_ || !queues_.empty() || !is_closed_by_peer(*settings_.get_back_end_channel())) {
+    return;
+  }
+  channel_.reset();
+  migration_check_.reset();
+  flagged_rings_.clear();
+  settings_ = DeviceSettings(settings_.get_mapper());
+  has_owner_ = false;
+  has_started_with_channel_ = false;
 }
 
 void Session::start_silence_timer() {
@@ -67,7 +85,7 @@ Result<> Session::open_export(const std::string& name) {
 
 void Session::use_export(std::unique_ptr<Volume> admitted) {
   export_ = std::move(admitted);
-  export_->record_client_process(process_.process_id);
+  export_->record_client_process(process_);
   volume_id_ = reload::find_volume_id(export_.get());
   export_->subscribe_to_resize([this] { announce_size(); });
   queue_context_.emplace(BlockQueue::Context{
@@ -81,12 +99,29 @@ void Session::use_export(std::unique_ptr<Volume> admitted) {
       .on_space_wait_change = [this] { update_alarm(); }});
 }
 
+// The writer needs no source: a session sees the end of its connection at once.
+WriterOrder::Writer& Session::register_writer() {
+  queue_context_->writer = std::make_unique<WriterOrder::Writer>(
+      export_->get_writer_order(), context_.loop, /*source=*/nullptr, [this] { resume_queues(); });
+  return *queue_context_->writer;
+}
+
+void Session::resume_queues() {
+  for (auto& [index, queue] : queues_) {
+    queue.resume_requests();
+  }
+}
+
 void Session::open_channel() {
   channel_.emplace(context_.loop, settings_.get_back_end_channel(), *socket_,
                    [this] { poll_admission(); });
 }
 
 void Session::read_messages() {
+  if ((stopping_index_ || deferred_message_) && is_closed_by_peer(*socket_)) {
+    close_connection({ErrorCode::kUnavailable, "the peer has closed the connection"});
+    return;
+  }
   for (int count = 0; count < kMaxMessagesPerIteration; ++count) {
     Result<> result = finish_stop();
     if (result && stopping_index_) {
@@ -132,6 +167,7 @@ Result<> Session::handle_message(Message& message) {
     case kGetFeatures:
       return send_number(kDeviceFeatures | kLoggingFeature | kProtocolFeaturesFeature);
     case kGetProtocolFeatures:
+      forget_removed_device();
       // With memory slots, QEMU omits the memory table from a connection without a handshake.
       // libblkio requires them, and unlike QEMU asks only after kSetOwner.
       return send_number(kProtocolFeatures | (has_owner_ ? kMemorySlotsProtocolFeature : 0));
@@ -295,6 +331,10 @@ Result<> Session::start_queue(uint32_t index, const QueueSettings& settings) {
   if (Result<> checked = queues_.empty() ? check_rings() : Result<>(); !checked) {
     return checked;
   }
+  // Another client may have written while the device was stopped.
+  if (queues_.empty()) {
+    register_writer().follow_older_writers();
+  }
   queues_.try_emplace(index, *queue_context_, settings)
       .first->second.set_halted(migration_check_ || !halt_cause_.empty());
   if (queues_.size() == 1) {
@@ -395,7 +435,13 @@ Result<> Session::finish_stop() {
   if (flagged_ring && !ring.available_index) {
     ring.logging_flags = flagged_ring.mapped().get_used_flags();
   }
-  const RingState state{index, settings_.finish_stop(index, ring.available_index)};
+  const std::optional<uint16_t> base_index = settings_.finish_stop(index, ring.available_index);
+  if (!base_index) {
+    // QEMU has started the ring on an earlier connection. The empty reply makes it take the ring's
+    // used index.
+    return send_message(*socket_, kGetRingBase, kReplyFlag, {});
+  }
+  const RingState state{index, *base_index};
   // QEMU reads the dirty log for the last time only if it gets this reply.
   return ring.logging_flags.empty()
              ? send_message(*socket_, kGetRingBase, kReplyFlag, get_object_bytes(state))

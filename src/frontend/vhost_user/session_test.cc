@@ -5,6 +5,7 @@
 
 #include <array>
 #include <latch>
+#include <list>
 
 #include "frontend/vhost_user/server_fixture.h"
 #include "posix/descriptor_passing.h"
@@ -118,6 +119,64 @@ TEST_F(SessionTest, CloseDuringAStopReleasesTheExport) {
   client->close_socket();
   run_loop();
   EXPECT_EQ(volume.get_handle_count(), 0U);
+}
+
+TEST_F(SessionTest, FirstWriteOfEachStartFollowsOlderConnections) {
+  execute_request({0, VIRTIO_BLK_T_OUT, 0, {0, kBlockBytes}});
+  ASSERT_TRUE(client->stop_queues());
+  FakeSource closed(volume.writer_order, *loop);
+  closed.has_client_closed = true;
+  FakeSource remote(volume.writer_order, *loop);
+  remote.uses_tcp = true;
+  FakeSource open(volume.writer_order, *loop);
+  ASSERT_TRUE(client->start_queues());
+  submit_requests(VIRTIO_BLK_T_IN, {1});
+  submit_requests(VIRTIO_BLK_T_OUT, {2});
+  EXPECT_THAT(list_pending_slots(), ElementsAre(1));
+  EXPECT_FALSE(closed.writer);
+  EXPECT_TRUE(remote.writer);
+  open.input_state = WriterOrder::InputState::kSubmitted;
+  run_until([&] { return volume.requests.size() == 2; });
+  EXPECT_FALSE(remote.writer);
+  EXPECT_TRUE(open.writer);
+}
+
+TEST_F(SessionTest, NewerWritersShareTheStateOfAnOlderConnection) {
+  FakeSource older(volume.writer_order, *loop);
+  std::list<WriterOrder::Writer> writers;
+  for (int index = 0; index < 100; ++index) {
+    writers.emplace_back(volume.writer_order, *loop, /*source=*/nullptr, [] {})
+        .follow_older_writers();
+  }
+  EXPECT_LE(older.poll_reference.use_count(), 3);
+  EXPECT_TRUE(std::ranges::none_of(writers, &WriterOrder::Writer::poll_mutation_allowed));
+  older.input_state = WriterOrder::InputState::kSubmitted;
+  EXPECT_TRUE(std::ranges::all_of(writers, &WriterOrder::Writer::poll_mutation_allowed));
+}
+
+TEST_F(SessionTest, StopReportsNoIndexForARingOfAnEarlierConnection) {
+  execute_request({0, VIRTIO_BLK_T_OUT, 0, {0, kBlockBytes}});
+  restart_server();
+  ASSERT_TRUE(client->connect_socket(get_path()));
+  const auto reply =
+      client->send_request(MessageType::kGetRingBase, get_object_bytes(RingState{0}));
+  EXPECT_THAT(reply.value().payload, IsEmpty());
+  ASSERT_TRUE(client->start_queues());
+  EXPECT_THAT(client->stop_queues().value(), ElementsAre(1, 0));
+}
+
+TEST_F(SessionTest, HandshakeAfterARemovalStartsWithoutSettings) {
+  ASSERT_TRUE(client->stop_queues());
+  client->close_back_end_channel();
+  const auto features = client->send_request(MessageType::kGetProtocolFeatures);
+  EXPECT_EQ(features.value().parse_payload<uint64_t>().value() & kMemorySlotsProtocolFeature, 0);
+  EXPECT_THAT(client->send_request(MessageType::kGetRingBase, get_object_bytes(RingState{0}))
+                  .value()
+                  .payload,
+              IsEmpty());
+  client->reset_device();
+  ASSERT_TRUE(client->start_queues());
+  EXPECT_EQ(execute_request({.data = {0, 512}}).status, VIRTIO_BLK_S_OK);
 }
 
 TEST_F(SessionTest, AnnouncesASizeThatTheClientMayNotKnow) {

@@ -18,6 +18,7 @@ class RegisteredVolume final : public Volume {
 
   nbd::ClientRegistration& get_registration() { return *registration_; }
 
+  WriterOrder& get_writer_order() override { return volume_->get_writer_order(); }
   uint64_t get_size() const override { return volume_->get_size(); }
   bool is_read_only() const override { return volume_->is_read_only(); }
   void subscribe_to_resize(Callback<> on_resize) override {
@@ -76,7 +77,7 @@ inline Result<> register_client(GatewayHost& gateway, std::unique_ptr<Volume>& h
   return gateway.get_client_registry()
       ->register_client(*handle, address)
       .map([&](std::unique_ptr<nbd::ClientRegistration> registration) {
-        handle->record_client_process(address.process_id);
+        handle->record_client_process(address);
         handle = std::make_unique<RegisteredVolume>(std::move(handle), std::move(registration));
       });
 }
