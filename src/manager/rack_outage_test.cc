@@ -52,6 +52,11 @@ class RackOutageTest : public ManagerTest {
     return std::ranges::any_of(hosts_,
                                [](const Host& host) { return host.store.fill_deferral_count > 0; });
   }
+  size_t count_committed_spares() const {
+    return std::ranges::count_if(groups_.states, [](const auto& entry) {
+      return entry.second.head.membership.spare.id != 0;
+    });
+  }
   double get_highest_used_fraction() {
     uint64_t used_bytes = 0;
     const proto::ClusterStatus status = get_status();
@@ -72,6 +77,47 @@ TEST_F(RackOutageTest, ThirdVotersStartAtOnceAndTheirFillsAfterTheRackTimeout) {
   EXPECT_EQ(get_status().rack_exposed_group_count(), groups_.states.size());
   world_.run_for(1min);
   EXPECT_FALSE(are_fills_deferred());
+}
+
+TEST_F(RackOutageTest, ThreeRacksHaveNoSparesAndMissNoneUntilAFourthJoins) {
+  EXPECT_EQ(count_committed_spares(), 0);
+  EXPECT_EQ(get_status().missing_spare_count(), 0);
+  EXPECT_THAT(get_status().causes(), testing::IsEmpty());
+  add_node(3);
+  world_.run_for(200ms);
+  EXPECT_GT(get_status().missing_spare_count(), 0);
+  world_.run_for(5s);
+  EXPECT_EQ(count_committed_spares(), groups_.states.size());
+  EXPECT_EQ(get_status().missing_spare_count(), 0);
+}
+
+TEST_F(RackOutageTest, SparesOfAnOutageAreRemovedWhenTheRackReturns) {
+  stop_rack_0();
+  EXPECT_EQ(count_committed_spares(), groups_.states.size());
+  start_rack_0();
+  EXPECT_EQ(count_committed_spares(), 0);
+  EXPECT_EQ(get_status().rack_exposed_group_count(), 0);
+}
+
+TEST_F(RackOutageTest, RelabeledSpareExposesItsGroupUntilItsRemovalHasCommitted) {
+  add_node(3);
+  world_.run_for(5s);
+  ASSERT_EQ(hosts_[6].store.spares.size(), groups_.states.size());
+  groups_.is_commit_paused = true;
+  kill_node(6);
+  hosts_[6].store.rack = "rack-0";
+  start_node(6);
+  world_.run_for(2s);
+  EXPECT_EQ(get_status().rack_exposed_group_count(), groups_.states.size());
+  restart_manager();
+  world_.run_for(10s);
+  EXPECT_EQ(get_status().rack_exposed_group_count(), groups_.states.size());
+
+  groups_.is_commit_paused = false;
+  EXPECT_TRUE(world_.run_until([&] { return hosts_[6].store.spares.empty(); }));
+  EXPECT_EQ(count_committed_spares(), 0);
+  EXPECT_EQ(get_status().rack_exposed_group_count(), 0);
+  EXPECT_EQ(get_status().missing_spare_count(), 0);
 }
 
 TEST_F(RackOutageTest, OneHostIsRebuiltAtOnce) {

@@ -124,7 +124,8 @@ void add_cluster(const proto::ClusterStatus& status, MetricSet& metrics) {
                     status.unrepaired_group_count());
   metrics.add_value("moving_groups", "Groups with a copy that is moving between live nodes.",
                     status.moving_group_count());
-  metrics.add_value("missing_spares", "Groups that lack a usable spare member. 0 on three hosts.",
+  metrics.add_value("missing_spares",
+                    "Groups that lack a usable spare member. 0 on three hosts or racks.",
                     status.missing_spare_count());
   metrics.add_value("failed_schedules", "Snapshot schedules whose latest attempt failed.",
                     status.failed_schedules_size());

@@ -115,7 +115,7 @@ proto::GroupRecord MembershipPlanner::plan_next_generation(proto::GroupRecord gr
 
 void MembershipPlanner::separate_spare(proto::GroupRecord& group) {
   if (group.has_spare() &&
-      shares_voter_host(state_.get_nodes(), group, state_.get_node(group.spare().node_id()))) {
+      shares_failure_domain(state_.get_nodes(), group, state_.get_node(group.spare().node_id()))) {
     count_rare_path<"manager.spare_displaced">();
     replace_spare(group, find_spare_node(group));
   }

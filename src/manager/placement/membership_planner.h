@@ -37,7 +37,7 @@ class MembershipPlanner {
   proto::GroupRecord plan_spare_change(proto::GroupRecord group, NodeId node_id);
   // Returns the next generation, which has the same members.
   static proto::GroupRecord plan_next_generation(proto::GroupRecord group);
-  // Completes a change of voters: it replaces a spare that now shares a host with one of them.
+  // Completes a change of voters: it replaces a spare that now shares a failure domain with one.
   void separate_spare(proto::GroupRecord& group);
   // Returns zero if the group can have no spare now.
   NodeId find_spare_node(const proto::GroupRecord& group,

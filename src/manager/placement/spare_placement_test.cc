@@ -60,5 +60,29 @@ TEST(SparePlacementTest, NeedsAFourthHostThatIsWell) {
   EXPECT_EQ(choose_spare_node(nodes, group, allow_node), 0);
 }
 
+TEST(SparePlacementTest, SharesARackOnlyIfTwoVotersDo) {
+  std::deque<NodeState> nodes = make_nodes(9, 1, 3);
+  EXPECT_EQ(choose_spare_node(nodes, make_group({1, 4, 7}), allow_node), 0);
+  EXPECT_GE(choose_spare_node(nodes, make_group({1, 2, 4}), allow_node), 7);
+  nodes.resize(6);
+  EXPECT_NE(choose_spare_node(nodes, make_group({1, 2, 4}), allow_node), 0);
+}
+
+TEST(SparePlacementTest, NodeWithoutALabelIsInARackOfItsOwn) {
+  std::deque<NodeState> nodes = make_nodes(4, 1, 4);
+  nodes[1].record.clear_rack();
+  nodes[2].record.clear_rack();
+  EXPECT_EQ(choose_spare_node(nodes, make_group({1, 2, 3}), allow_node), 0);
+  nodes[3].record.clear_rack();
+  EXPECT_EQ(choose_spare_node(nodes, make_group({1, 2, 3}), allow_node), 4);
+}
+
+TEST(SparePlacementTest, FindsAFourthRackOfOneNodeInALargeCluster) {
+  const std::deque<NodeState> nodes = make_nodes(400, 1, 133);
+  for (NodeId id = 1; id <= 133; ++id) {
+    EXPECT_EQ(choose_spare_node(nodes, make_group({id, id + 133, id + 266}), allow_node), 400);
+  }
+}
+
 }  // namespace
 }  // namespace steadydisk

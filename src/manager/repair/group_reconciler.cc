@@ -471,7 +471,7 @@ bool GroupReconciler::reconcile_spare(GroupEntry& group, const GroupHealth& heal
       record.has_spare() ? assess_spare(state_, group) : MemberCondition::kComplete;
   const bool is_colocated =
       record.has_spare() &&
-      shares_voter_host(state_.get_nodes(), record, state_.get_node(record.spare().node_id()));
+      shares_failure_domain(state_.get_nodes(), record, state_.get_node(record.spare().node_id()));
   if ((condition == MemberCondition::kLost || is_colocated) && health.may_commit()) {
     count_rare_path<"manager.lost_spare_replaced">();
     change_spare(group, planner_.find_spare_node(record));

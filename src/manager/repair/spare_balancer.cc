@@ -109,17 +109,15 @@ void SpareBalancer::improve_placement(GroupEntry& group) {
     const auto is_far_above = [&](size_t count) {
       return source.spare_count > count + count / 4 + kCountTolerance;
     };
-    const RackOverlap overlap = get_rack_overlap(nodes, record, source);
+    const bool is_rack_shared = shares_voter_rack(nodes, record, source);
     const bool is_full = source.statistics.is_full();  // It stores no entry.
-    if (!group.is_settled ||
-        (overlap == RackOverlap::kNone && !is_full && !is_far_above(min_spare_count_))) {
+    if (!group.is_settled || (!is_rack_shared && !is_full && !is_far_above(min_spare_count_))) {
       return;
     }
     target_id = choose_spare_node(nodes, record, [&](const NodeState& target) {
-      const RackOverlap target_overlap = get_rack_overlap(nodes, record, target);
-      return is_stable(target) &&
-             (target_overlap == overlap ? is_full || is_far_above(target.spare_count)
-                                        : target_overlap < overlap);
+      return is_stable(target) && (shares_voter_rack(nodes, record, target) == is_rack_shared
+                                       ? is_full || is_far_above(target.spare_count)
+                                       : is_rack_shared);
     });
   } else {
     target_id = planner_.find_spare_node(record);

@@ -37,7 +37,12 @@ bool is_rack_exposed(const ClusterState& state, const GroupEntry& group) {
       }
     }
   }
-  return racks.size() < kReplicaCount;
+  bool is_exposed = racks.size() < kReplicaCount;
+  visit_spares(group.record, [&](const proto::MemberRecord& spare) {
+    const std::string& rack = state.get_node(spare.node_id()).record.rack();
+    is_exposed |= !rack.empty() && std::ranges::count(racks, rack) > 0;
+  });
+  return is_exposed;
 }
 
 }  // namespace steadydisk

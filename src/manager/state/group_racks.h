@@ -13,7 +13,8 @@ bool shares_rack_with_voter(const ClusterState& state, const proto::GroupRecord&
 bool restores_rack(const ClusterState& state, const GroupEntry& group, int voter_index,
                    const proto::MemberRecord& member);
 
-// True unless the group has working, committed voters in three racks.
+// True unless the group has working, committed voters in three racks, and no spare in those. A
+// retired spare counts, because its removal may not have committed.
 bool is_rack_exposed(const ClusterState& state, const GroupEntry& group);
 
 }  // namespace steadydisk

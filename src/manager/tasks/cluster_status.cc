@@ -222,8 +222,10 @@ class StatusService::StatusBuilder {
     const uint64_t count = state_.get_shared_rack_group_count() + unshared_exposed_count_;
     if (racks.size() >= kReplicaCount && count > 0) {
       status_.set_rack_exposed_group_count(count);
-      add_cause("{} groups have voters in fewer than three racks, and can stall if one rack fails",
-                count);
+      add_cause(
+          "{} groups have voters in fewer than three racks, or a spare in a voter's rack, and can "
+          "stall if one rack fails",
+          count);
     }
   }
 

@@ -55,8 +55,9 @@ TEST_F(OutageTest, LargestOfThreeRacksGetsSubstitutes) {
   expect_bounded_latency(3s);
 }
 
-TEST_F(OutageTest, SpareOfThreeRacksHidesAStallBesideASlowVoter) {
+TEST_F(OutageTest, SpareInAFourthRackHidesAStallBesideASlowVoter) {
   scenario.features = {Feature::kRacks};
+  scenario.rack_count = 4;
   scenario.rebalance_delay = 1s;
   scenario.device_profile = DeviceProfile::kNvme;
   start_cluster(/*volume_count=*/24);
