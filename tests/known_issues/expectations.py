@@ -1,6 +1,7 @@
 """Separates the failure that a known issue causes from a failure of the test's set-up."""
 
 import contextlib
+import subprocess
 import time
 from typing import Callable, Iterator
 
@@ -17,11 +18,17 @@ class KnownIssueError(Exception):
 
 # For an issue that shows in every run. The test fails once the issue is fixed.
 fails_always = pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="known issue")
+# For an issue whose trigger is a race. A run that misses it passes.
+fails_sometimes = pytest.mark.xfail(raises=KnownIssueError, strict=False, reason="known race")
 
 
 def expect_true(condition: object, failure_message: str) -> None:
     if not condition:
         raise KnownIssueError(failure_message)
+
+
+def expect_success(result: subprocess.CompletedProcess[str]) -> None:
+    expect_true(result.returncode == 0, f"returncode={result.returncode}: {result.stderr}")
 
 
 @contextlib.contextmanager

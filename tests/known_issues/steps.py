@@ -3,16 +3,18 @@
 import mmap
 import os
 import signal
+import subprocess
 from pathlib import Path
 from typing import Any, Optional
 
 import nbd
 
 from known_issues.expectations import STALL_SECONDS
-from support.cluster import BINARY, MIB, run_steadydisk, wait_until
+from support.cluster import BINARY, MIB, Cluster, run_program, run_steadydisk, wait_until
 from support.journal import destroy_inline_copies
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
+from support.relay import Relay
 from support.spares import list_groups, wait_for_spares
 
 BLOCK_BYTES = 4096
@@ -151,3 +153,86 @@ def write_extents(clients: list[NbdClient], extent_count: int) -> None:
                                for client in clients
                                for index in range(first_index, first_index + 8)]:
             client.wait_for_reply(cookie)
+
+
+def run_with_timeout(cluster: Cluster, *arguments: object, timeout_seconds: int = STALL_SECONDS,
+                     config_path: Optional[Path] = None) -> subprocess.CompletedProcess[str]:
+    """The result has returncode=124 after the timeout."""
+    return run_program("timeout", timeout_seconds, BINARY, "--config",
+                       config_path or cluster.config_path, *arguments, check=False)
+
+
+def start_program(cluster: ProcessCluster, *command: object) -> subprocess.Popen[str]:
+    """The process ends with the cluster. Its standard error is a pipe."""
+    process = cluster.stack.enter_context(subprocess.Popen(
+        list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True))
+    cluster.stack.callback(process.kill)
+    return process
+
+
+def start_relayed_command(cluster: ProcessCluster, relay: Relay,
+                          *arguments: object) -> subprocess.Popen[str]:
+    path = cluster.directory / f"relay-{relay.address}.toml"
+    path.write_text(f'managers = ["{relay.address}"]\n')
+    return start_program(cluster, BINARY, "--config", path, *arguments)
+
+
+def restart_manager(cluster: ProcessCluster, **settings: object) -> None:
+    """Lets a test shorten a timeout after its set-up, which needs the default under load."""
+    cluster.settings["manager-0"].update(settings)
+    restart_daemon(cluster, "manager-0")
+
+
+def find_manager(cluster: Cluster, state: str) -> str:
+    """Waits until a manager is "leader" or "standby", and returns its name."""
+    names: list[str] = []
+
+    def has_manager() -> bool:
+        names.extend(manager["name"] for manager in cluster.get_status()["managers"]
+                     if manager["state"] == state)
+        return bool(names)
+    wait_until(has_manager, f"a manager has {state=}")
+    return names[0]
+
+
+def get_node(cluster: Cluster, name: str) -> Any:
+    return next(node for node in cluster.get_status()["nodes"] if node["name"] == name)
+
+
+def list_volume_names(cluster: Cluster) -> list[str]:
+    return sorted(volume["name"] for volume in cluster.query_json("volume", "list"))
+
+
+def create_volumes(cluster: Cluster, volume_count: int, size_bytes: int = MIB,
+                   *options: object) -> list[str]:
+    names = [f"disk-{index}" for index in range(volume_count)]
+    cluster.run_command("volume", "create", *names, "--size", size_bytes, *options)
+    return names
+
+
+def attach_volume(cluster: Cluster, name: str) -> str:
+    """Returns the export name with its token, which needs a finalized cluster."""
+    cluster.run_command("volume", "attach", name, "--gateway", "gateway-0")
+    return str(cluster.query_json("volume", "show", name)["nbd_export"] or name)
+
+
+def try_restore_catalog(cluster: ProcessCluster, backup_path: Path,
+                        quote: str = "") -> subprocess.CompletedProcess[str]:
+    """Runs `catalog restore` as on a control host. `quote` encloses the values of etcd.env."""
+    cluster.kill_processes("etcd-0", "manager-0")
+    directory, peer_url = cluster.directory / "config", f"http://{cluster.host}:7380"
+    (directory / "manager.toml").write_text(f'listen = "{cluster.manager_addresses[0]}"\n')
+    (directory / "etcd.env").write_text(
+        f"ETCD_KEY_FILE=manager.toml\nETCD_DATA_DIR={cluster.directory / 'etcd-0'}\n"
+        f"ETCD_NAME={quote}default{quote}\nETCD_INITIAL_CLUSTER={quote}default={peer_url}{quote}\n"
+        f"ETCD_INITIAL_ADVERTISE_PEER_URLS={quote}{peer_url}{quote}\n")
+    return cluster.run_command("catalog", "restore", backup_path, "--host-directory", directory,
+                               check=False)
+
+
+def run_catalog_restore(cluster: ProcessCluster, backup_path: Path) -> None:
+    result = try_restore_catalog(cluster, backup_path)
+    assert result.returncode == 0, result.stderr
+    for name in ("etcd-0", "manager-0"):
+        cluster.start_process(name)
+    cluster.wait_until_joined()

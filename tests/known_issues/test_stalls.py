@@ -55,3 +55,16 @@ def test_two_restarted_voters_serve_without_the_spare(process_cluster: ProcessCl
 
     with expect_replies():
         assert client.read_range(BLOCK_BYTES, 0, 15 + STALL_SECONDS) == OLD_BLOCK
+
+
+@fails_always
+def test_voter_restarts_beside_its_primary_while_another_voter_and_the_spare_are_down(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    client = create_disk_with_spare(cluster)
+    primary, backups = find_primary(cluster)
+    cluster.kill_processes(*set(cluster.list_names("node")) - {primary})
+    cluster.start_process(backups[0])
+
+    with expect_replies():
+        client.write_range(NEW_BLOCK, 0, 5 + STALL_SECONDS)

@@ -1,0 +1,132 @@
+"""Administrative commands that fail, wait or misreport."""
+
+import os
+import signal
+import time
+
+from e2e.test_name_resolution import RESOLVER_FILES, SERVER_FAILURE, NameServer
+from known_issues.expectations import expect_success, expect_true, fails_always, fails_sometimes
+from known_issues.network_faults import (
+    FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
+from known_issues.steps import (
+    OLD_BLOCK, create_disk, find_manager, get_node, restart_manager, run_with_timeout,
+    wait_until_down)
+from support.cluster import MIB, wait_until
+from support.process_cluster import ProcessCluster
+
+
+@fails_always
+def test_existing_volume_is_not_reported_as_created(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, gateways=0)
+    cluster.run_command("volume", "create", "db", "--size", MIB)
+
+    reply = cluster.query_json("volume", "create", "db", "--size", MIB, "--if-not-exists")
+    expect_true(not reply["created"], f"{reply=}")
+
+
+@fails_sometimes
+def test_snapshots_succeed_after_a_host_fails_during_a_drain(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=0, managers=2,
+                          manager_settings={"rebalance_delay": "1s", "node_timeout": "3s"})
+    for index in range(6):
+        cluster.add_node(host=f"host-{index // 2}")
+    cluster.wait_until_joined()
+    for index in range(8):
+        create_disk(cluster, 32 * MIB, os.urandom(MIB // 2), f"disk-{index}")
+    cluster.wait_until_healthy()
+    leader = find_manager(cluster, "leader")
+    time.sleep(2)
+    # The pause of the drain's target keeps each move between its record and its commit.
+    cluster.signal_process("node-1", signal.SIGSTOP)
+    cluster.run_command("node", "drain", "node-0", "--no-wait")
+    time.sleep(0.4)
+    cluster.kill_processes(leader, "node-4", "node-5")
+    cluster.signal_process("node-1", signal.SIGCONT)
+    wait_until_down(cluster, "node-4", "node-5")
+
+    expect_success(cluster.run_command("snapshot", "create", "--all", "first", check=False))
+
+
+@fails_sometimes
+def test_snapshot_succeeds_after_a_manager_failover_without_dns(
+        isolated_cluster: ProcessCluster) -> None:
+    cluster = isolated_cluster
+    name_server = NameServer(cluster.host)
+    cluster.resource_stack.enter_context(name_server.socket)
+    for name, text in zip(RESOLVER_FILES, (f"nameserver {cluster.host}", "", "hosts: files dns")):
+        (cluster.directory / name).write_text(text + "\n")
+    mounts = "".join(f'mount --bind "$0/{name}" /etc/{name}; ' for name in RESOLVER_FILES)
+    for name in ("manager-0", "manager-1", "gateway-0", "node-0", "node-1", "node-2"):
+        cluster.command_prefixes[name] = [
+            "unshare", "--mount", "sh", "-ec", mounts + 'exec "$@"', str(cluster.directory)]
+    cluster.start_cluster(nodes=0, managers=2)
+    for index in range(3):
+        cluster.add_node(advertise=f"node-{index}.test:{7101 + index}")
+    cluster.wait_until_joined()
+    create_disk(cluster, MIB, OLD_BLOCK)
+    cluster.run_command("snapshot", "create", "disk@before")
+    find_manager(cluster, "standby")
+    name_server.response_code = SERVER_FAILURE
+    cluster.kill_processes(find_manager(cluster, "leader"))
+    cluster.get_status()
+
+    expect_success(run_with_timeout(cluster, "snapshot", "create", "disk@after"))
+
+
+@fails_sometimes
+def test_clone_leaves_a_node_that_cannot_open_connections(isolated_cluster: ProcessCluster) -> None:
+    cluster = isolated_cluster
+    mark_daemons(cluster, "node-0")
+    cluster.start_cluster(nodes=5, manager_settings={"member_timeout": "3s"})
+    create_disk(cluster, 32 * MIB, os.urandom(4 * MIB))
+    cluster.run_command("snapshot", "create", "disk@base")
+    cluster.wait_until_healthy()
+    set_packet_rules(f"{FROM_MARKED_DAEMON} tcp dport {NODE_PORTS} drop")
+    cluster.run_command("volume", "create", "clone", "--from", "disk@base")
+
+    expect_success(run_with_timeout(cluster, "volume", "wait", "clone", timeout_seconds=20))
+
+
+@fails_sometimes
+def test_salvage_avoids_a_hung_device(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=0)
+    for index in range(3):
+        cluster.add_node(has_fault_device=index == 0)
+    cluster.wait_until_joined()
+    create_disk(cluster, 32 * MIB, contents := os.urandom(4 * MIB))
+    cluster.wait_until_healthy()
+    time.sleep(3)  # Every copy stores the writes.
+    device = cluster.devices["node-0"]
+    for operation in ("read", "write", "flush"):
+        device.add_rule("hang", operation, device.all_blocks)
+    wait_until(lambda: get_node(cluster, "node-0")["fault"] == "device", "node-0 has a fault")
+    cluster.kill_processes("node-1")
+    wait_until_down(cluster, "node-1")
+    path = cluster.directory / "salvaged.raw"
+    result = cluster.run_command("volume", "salvage", "disk", "--output", path, "--allow-inexact",
+                                 check=False)
+
+    expect_true(path.exists(), result.stderr)
+    assert path.read_bytes().startswith(contents)
+
+
+@fails_always
+def test_rebuilt_nodes_of_a_dead_host_are_removed_after_a_manager_restart(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    names = [cluster.add_node(host="large-host") for _ in range(3)]
+    cluster.wait_until_joined()
+    create_disk(cluster, 32 * MIB, OLD_BLOCK)
+    cluster.kill_processes(*names)
+    wait_until(lambda: all(node["state"] == "down" and node["replica_count"] == 0
+                           and node["spare_count"] == 0 for node in cluster.get_status()["nodes"]
+                           if node["name"] in names), "the copies are rebuilt")
+    restart_manager(cluster)
+    time.sleep(8)  # The new leader waits for the reports of all nodes.
+
+    expect_success(cluster.run_command("node", "remove", names[0], check=False))

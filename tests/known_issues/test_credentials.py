@@ -1,0 +1,155 @@
+"""Certificates, roles and TLS listeners."""
+
+import contextlib
+import re
+import shutil
+import socket
+import ssl
+import struct
+import subprocess
+import time
+from pathlib import Path
+from typing import Callable, Iterator
+
+import nbd
+import pytest
+
+from known_issues.expectations import (
+    STALL_SECONDS, expect_replies, expect_true, fails_always, fails_sometimes, poll_until)
+from known_issues.steps import NEW_BLOCK, OLD_BLOCK, run_with_timeout
+from support.api_cluster import ApiCluster
+from support.cluster import BINARY, MIB, Cluster, run_steadydisk, wait_until
+from support.metrics import scrape_metrics
+from support.nbd_client import NbdClient
+from support.tls import (
+    NBD_OPT_STARTTLS, NBD_OPTION_MAGIC, TlsCluster, receive_exactly, send_nbd_option)
+
+NBD_OPT_EXPORT_NAME, NBD_REQUEST_MAGIC, NBD_CMD_DISC = 1, 0x25609513, 2
+
+
+@pytest.fixture
+def secure(make_cluster: Callable[[], Cluster]) -> Iterator[TlsCluster]:
+    with contextlib.ExitStack() as stack:
+        yield TlsCluster(stack, make_cluster(), capacity="64MiB")
+
+
+def export_over_tcp(secure: TlsCluster) -> Path:
+    """Returns a credential for the volume "db"."""
+    secure.start_tcp_gateway("tcp")
+    secure.cluster.create_attached_volume("db", MIB, "tcp")
+    return secure.issue_credential("nbd-client", "db")
+
+
+@fails_always
+def test_removed_authority_loses_its_open_connections(secure: TlsCluster, tmp_path: Path) -> None:
+    credential = export_over_tcp(secure)
+    handle = nbd.NBD()
+    handle.set_uri_allow_local_file(True)
+    handle.connect_uri(secure.get_nbd_uri("db", credential))
+    handle.pwrite(OLD_BLOCK, 0)
+    run_steadydisk("tls", "init", tmp_path / "new")
+    for name in ("ca-key.pem", "ca-cert.pem"):
+        shutil.copy(tmp_path / "new" / name, secure.authority / name)
+    run_steadydisk("tls", "renew", secure.authority,
+                   *set(secure.tls_directory.iterdir()) - {secure.authority, credential})
+
+    def is_new_connection_refused() -> bool:
+        with contextlib.suppress(AssertionError):  # The listener still has its old certificate.
+            return "UNKNOWN_CA" in str(secure.get_alert("nbd", credential))
+        return False
+    wait_until(is_new_connection_refused, "the gateway has loaded the new authority")
+
+    def is_write_refused() -> bool:
+        try:
+            handle.pwrite(NEW_BLOCK, 0)
+            return False
+        except nbd.Error:
+            return True
+    expect_true(poll_until(is_write_refused, 5), "the open connection still writes")
+
+
+@fails_sometimes
+@pytest.mark.usefixtures("raise_file_limit")
+def test_idle_connections_do_not_keep_a_client_out_of_the_api(secure: TlsCluster) -> None:
+    api = ApiCluster(secure.stack, secure.cluster, is_running=True)
+    client = api.connect_client("admin", "orchestrator")  # It connects at its first call.
+    for _ in range(1200):
+        with contextlib.suppress(ConnectionError):
+            secure.stack.enter_context(socket.create_connection(api.addresses["api"]))
+
+    code = client.get_code("ListVolumes", timeout=STALL_SECONDS)
+    expect_true(code == "OK", f"a client with a valid credential gets {code=}")
+
+
+@fails_always
+def test_snapshot_usage_returns_for_the_backup_role(secure: TlsCluster) -> None:
+    cluster = secure.cluster
+    cluster.create_attached_volume("db", MIB)
+    cluster.write_export("db", OLD_BLOCK)
+    cluster.run_command("snapshot", "create", "db@monday")
+    config_path = secure.write_client_config(secure.issue_credential("backup", "alice"))
+    result = run_with_timeout(cluster, "snapshot", "usage", "db", config_path=config_path)
+
+    expect_true(result.returncode == 0 or "permission denied" in result.stderr,
+                f"returncode={result.returncode}: {result.stderr}")
+
+
+@fails_always
+def test_backup_role_scrapes_the_exporter(secure: TlsCluster) -> None:
+    secure.start_exporter()
+    alert = secure.get_alert("metrics", secure.issue_credential("backup", "alice"))
+
+    expect_true(alert is None, f"the exporter answers with {alert=}")
+
+
+@fails_always
+def test_metrics_have_the_expiry_of_a_worker_certificate(secure: TlsCluster) -> None:
+    secure.cluster.kill_processes("worker-0")
+    run_steadydisk("tls", "renew", secure.authority, secure.tls_directory / "worker-0",
+                   "--validity", "10d")
+    secure.cluster.start_process("worker-0")
+    wait_until(lambda: secure.cluster.get_status()["backups"]["workers"], "the worker has joined")
+    secure.start_exporter()
+
+    def get_first_expiry() -> float:
+        return min(map(float, re.findall(r"^steadydisk_certificate_expiry\S+ (\S+)$",
+                                         scrape_metrics(secure), re.M)), default=float("inf"))
+    expect_true(poll_until(lambda: get_first_expiry() < time.time() + 30 * 86400, 5),
+                f"the first expiry is in {(get_first_expiry() - time.time()) / 86400:.0f} days")
+
+
+@fails_always
+def test_reload_refuses_a_successor_that_no_node_accepts(secure: TlsCluster) -> None:
+    cluster = secure.cluster
+    cluster.create_attached_volume("disk", MIB)
+    client = NbdClient(cluster, "disk")
+    client.write_range(OLD_BLOCK)
+    (path := cluster.directory / "changed.toml").write_text(re.sub(
+        r"(?m)^tls_directory = .*$", "", (cluster.directory / "config/gateway-0.toml").read_text()))
+    successor = secure.stack.enter_context(
+        subprocess.Popen([BINARY, "gateway", "--config", path, "--take-over"]))
+    secure.stack.callback(successor.kill)
+    wait_until(lambda: successor.poll() is not None or not cluster.get_pids()["gateway-0"],
+               "one of the two processes has exited")
+
+    with expect_replies():
+        client.write_range(NEW_BLOCK, 0, STALL_SECONDS)
+
+
+@fails_sometimes
+def test_nbd_listener_answers_close_notify_after_a_disconnect(secure: TlsCluster) -> None:
+    credential = export_over_tcp(secure)
+    context = ssl.create_default_context(cafile=credential / "ca-cert.pem")
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    context.load_cert_chain(credential / "client-cert.pem", credential / "client-key.pem")
+    for _ in range(5):
+        connection = secure.connect_socket("nbd")
+        assert send_nbd_option(connection, NBD_OPT_STARTTLS) == 1
+        with context.wrap_socket(connection, server_hostname=secure.host) as session:
+            session.sendall(struct.pack(">QII2s", NBD_OPTION_MAGIC, NBD_OPT_EXPORT_NAME, 2, b"db"))
+            receive_exactly(session, 134)
+            session.sendall(struct.pack(">IHHQQI", NBD_REQUEST_MAGIC, 0, NBD_CMD_DISC, 0, 0, 0))
+            try:
+                session.unwrap()
+            except OSError as error:
+                expect_true(False, f"the listener has sent no close_notify: {error!r}")

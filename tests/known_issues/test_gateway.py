@@ -1,0 +1,246 @@
+"""A gateway's NBD server, its reload and its attachments."""
+
+import os
+import re
+import select
+import signal
+import socket
+import struct
+import time
+from pathlib import Path
+from typing import Callable
+
+import nbd
+import pytest
+
+from known_issues.expectations import (
+    STALL_SECONDS, expect_replies, expect_true, fails_always, fails_sometimes, poll_until)
+from known_issues.network_faults import (
+    FROM_MARKED_DAEMON, LIMIT_RATE, NODE_PORTS, create_slow_link, mark_daemons, set_packet_rules)
+from known_issues.steps import (
+    BLOCK_BYTES, NEW_BLOCK, OLD_BLOCK, attach_volume, create_disk, create_volumes, start_program,
+    start_relayed_command)
+from support.cluster import (
+    MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, connect_new_client, wait_until)
+from support.nbd_client import NbdClient
+from support.process_cluster import ProcessCluster
+from support.relay import Relay
+from support.tls import NBD_OPTION_MAGIC
+
+NBD_OPT_INFO = 6
+PF_MEMALLOC_NOIO = 0x80000  # The task flag that PR_SET_IO_FLUSHER sets.
+
+
+@fails_always
+def test_diff_has_a_block_that_was_written_and_then_trimmed(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    client = create_disk(cluster, 4 * MIB)
+    cluster.run_command("snapshot", "create", "disk@full")
+    client.write_range(OLD_BLOCK, MIB)
+    cluster.run_command("snapshot", "create", "disk@monday")
+    client.handle.trim(BLOCK_BYTES, MIB)
+    cluster.run_command("snapshot", "create", "disk@tuesday")
+
+    def get_diff(snapshot: str) -> str:
+        return str(cluster.run_command("snapshot", "diff", snapshot, "--from", "full").stdout)
+    assert str(MIB) in get_diff("disk@monday")
+    expect_true(str(MIB) in get_diff("disk@tuesday"), f"the diff omits offset={MIB}")
+
+
+@fails_sometimes
+def test_delayed_detach_does_not_end_an_attachment_after_a_large_attach(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    names = create_volumes(cluster, 65)
+    cluster.run_command("volume", "attach", *names, "--gateway", "gateway-0")
+    relay = Relay(cluster.resource_stack, cluster.manager_addresses[0])
+    relay.pause_pattern = names[0].encode()
+    detach = start_relayed_command(cluster, relay, "volume", "detach", "--force", names[0])
+    wait_until(lambda: relay.is_paused() or detach.poll() is not None, "the request is in transit")
+    cluster.run_command("volume", "attach", *names, "--gateway", "gateway-0")
+    client = NbdClient(cluster, cluster.query_json("volume", "show", names[0])["nbd_export"])
+    client.write_range(OLD_BLOCK)
+    cluster.kill_processes("manager-0", signal_number=signal.SIGTERM)
+    relay.start_partition()
+    cluster.start_process("manager-0")
+    relay.resume_forwarding()
+    detach.wait(TIMEOUT_SECONDS)
+
+    with expect_replies():
+        client.write_range(NEW_BLOCK)
+
+
+@fails_sometimes
+def test_resent_abort_does_not_make_a_later_fence_fail(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, gateways=2)
+    create_disk(cluster, MIB, OLD_BLOCK)
+    cluster.run_command("volume", "migrate", "disk", "--to", "gateway-1")
+    cluster.signal_process("gateway-0", signal.SIGSTOP)  # The abort waits for it.
+    abort_relay, fence_relay = (Relay(cluster.resource_stack, cluster.manager_addresses[0])
+                                for _ in range(2))
+    start_relayed_command(cluster, abort_relay, "volume", "migrate", "disk", "--abort")
+    time.sleep(1)
+    abort_relay.pause_pattern = b"disk"  # It holds the resend that follows the new election.
+    cluster.signal_process("manager-0", signal.SIGSTOP)
+    time.sleep(3)
+    cluster.signal_process("manager-0", signal.SIGCONT)
+    poll_until(abort_relay.is_paused)
+    cluster.get_status()
+    fence_relay.pause_pattern = b"gateway-0"
+    fence = start_relayed_command(cluster, fence_relay, "gateway", "fence", "gateway-0")
+    poll_until(fence_relay.is_paused)
+    for relay in (abort_relay, fence_relay):
+        relay.resume_forwarding()
+        time.sleep(0.3)
+
+    error = fence.communicate(timeout=TIMEOUT_SECONDS)[1]
+    expect_true("another request" not in error, error)
+
+
+@fails_sometimes
+def test_new_gateway_admits_plain_names_after_an_etcd_pause(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, gateways=0)
+    for index, pause_seconds in enumerate((2, 1.7, 2, 2.2, 2, 1.8)):
+        cluster.signal_process("etcd-0", signal.SIGSTOP)
+        gateway = cluster.add_gateway()
+        time.sleep(pause_seconds)
+        cluster.signal_process("etcd-0", signal.SIGCONT)
+        cluster.wait_until_joined()
+        cluster.create_attached_volume(f"disk-{index}", MIB, gateway)
+
+        with expect_replies():
+            connect_new_client(cluster.get_nbd_socket(gateway), f"disk-{index}").shutdown()
+
+
+@fails_sometimes
+def test_reads_share_a_slow_gateway_link(isolated_cluster: ProcessCluster) -> None:
+    cluster = isolated_cluster
+    create_slow_link("100mbit")
+    set_packet_rules(mark_rule := f"{FROM_MARKED_DAEMON} tcp dport {NODE_PORTS} ct mark set 1")
+    mark_daemons(cluster, "gateway-0")
+    cluster.start_cluster(nodes=3, capacity_bytes=256 * MIB)
+    names = create_volumes(cluster, 48, 32 * MIB)
+    cluster.run_command("volume", "attach", *names, "--gateway", "gateway-0")
+    handles = [NbdClient(cluster, name).handle for name in names]
+    for handle in handles:
+        handle.pwrite(os.urandom(MIB), 0)
+    set_packet_rules(mark_rule, f"ct mark 1 tcp sport {NODE_PORTS} {LIMIT_RATE}")
+    read_count, deadline = -len(handles), time.monotonic() + 20
+    while time.monotonic() < deadline:
+        for handle in handles:
+            if not handle.aio_in_flight():
+                handle.aio_pread(nbd.Buffer(MIB), 0)
+                read_count += 1
+        by_descriptor = {handle.aio_get_fd(): handle for handle in handles}
+        for descriptor in select.select(by_descriptor, [], [], 0.1)[0]:
+            by_descriptor[descriptor].poll(0)
+
+    expect_true(read_count >= 46, f"{read_count=} in 20 s, of 230 that the link can carry")
+
+
+@fails_always
+@pytest.mark.usefixtures("raise_file_limit")
+def test_idle_connections_take_constant_memory_each(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    create_disk(cluster, MIB, OLD_BLOCK)
+
+    def get_resident_kib() -> int:
+        status = Path(f"/proc/{cluster.processes['gateway-0'].pid}/status").read_text()
+        return int(re.findall(r"VmRSS:\s+(\d+)", status)[0])
+    initial_kib = get_resident_kib()
+    handles = [connect_new_client(cluster.get_nbd_socket(), "disk") for _ in range(1200)]
+    kib_per_connection = (get_resident_kib() - initial_kib) // len(handles)
+    handles.clear()
+
+    expect_true(kib_per_connection <= 32, f"{kib_per_connection=}")
+
+
+def repeat_info_queries(socket_path: str, export: bytes, duration_seconds: float) -> None:
+    payload = struct.pack(">I", len(export)) + export + b"\0\0"
+    query = struct.pack(">QII", NBD_OPTION_MAGIC, NBD_OPT_INFO, len(payload)) + payload
+    acknowledgement = struct.pack(">III", NBD_OPT_INFO, 1, 0)
+    deadline = time.monotonic() + duration_seconds
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(TIMEOUT_SECONDS)
+        connection.connect(socket_path)
+        connection.sendall(struct.pack(">I", 3))
+        while time.monotonic() < deadline:
+            connection.sendall(query * 500)
+            replies = b""
+            while replies.count(acknowledgement) < 500:
+                if not (data := connection.recv(MIB)):
+                    return  # The server may limit the options of a handshake.
+                replies += data
+
+
+@fails_sometimes
+def test_finished_snapshot_queries_do_not_delay_another_volume(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, capacity_bytes=512 * MIB)
+    for name in create_volumes(cluster, 2, 1 << 40):
+        attach_volume(cluster, name)
+    cluster.run_command("snapshot", "create", "--all", "first")
+    repeat_info_queries(cluster.get_nbd_socket(), b"disk-0@first", 8)
+    client = NbdClient(cluster, "disk-1@first")
+
+    with expect_replies():
+        client.read_range(BLOCK_BYTES, 0, 10)
+
+
+@fails_always
+def test_reload_keeps_a_reader_that_waits_for_its_limit(
+        make_cluster: Callable[[], Cluster]) -> None:
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=3, capacity="64MiB")
+    cluster.create_attached_volume("disk", MIB)
+    cluster.write_export("disk", os.urandom(MIB))
+    cluster.run_command("volume", "limit", "disk", "--bandwidth", "1MiB")
+    client = NbdClient(cluster, "disk")
+    cookies = [client.handle.aio_pread(nbd.Buffer(MIB), 0) for _ in range(64)]
+    client.poll_reply(cookies[-1], 1)
+    cluster.reload_gateway()
+    cluster.run_command("volume", "limit", "disk", "--bandwidth", "0")
+
+    with expect_replies():
+        for cookie in cookies:
+            client.wait_for_reply(cookie, STALL_SECONDS)
+
+
+@fails_always
+def test_reload_refuses_a_removed_vhost_user_directory(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, gateways=0)
+    name = cluster.add_gateway(vhost_user_directory=cluster.directory / "sockets")
+    cluster.wait_until_joined()
+    cluster.create_attached_volume("disk", MIB)
+    del cluster.settings[name]["vhost_user_directory"]
+    successor = start_program(cluster, *cluster.prepare_command(name), "--take-over")
+    wait_until(lambda: successor.poll() is not None or not cluster.is_running(name),
+               "one of the two processes has exited")
+
+    expect_true(cluster.is_running(name), "the successor has taken over")
+
+
+@fails_always
+def test_gateway_is_an_io_flusher(process_cluster: ProcessCluster) -> None:
+    """Otherwise its allocations can wait for writeback to a kernel NBD device that it serves."""
+    cluster = process_cluster
+    cluster.start_cluster(nodes=0)
+    fields = Path(f"/proc/{cluster.processes['gateway-0'].pid}/stat").read_text().split()
+
+    expect_true(int(fields[8]) & PF_MEMALLOC_NOIO, "the gateway has not set PR_SET_IO_FLUSHER")
+
+
+@fails_always
+def test_gateway_unit_is_ordered_before_kubelet() -> None:
+    unit = (REPOSITORY / "packaging/systemd/steadydisk-gateway.service.in").read_text()
+
+    expect_true(re.search(r"^Before=.*kubelet", unit, re.M), "no Before= names kubelet")

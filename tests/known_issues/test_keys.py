@@ -1,0 +1,148 @@
+"""Encrypted volumes and their key providers."""
+
+import concurrent.futures
+import shutil
+import time
+from typing import Callable
+
+import pytest
+
+from known_issues.expectations import (
+    STALL_SECONDS, expect_replies, expect_success, expect_true, fails_always, fails_sometimes)
+from known_issues.http_proxy import Reply, start_http_server
+from known_issues.steps import (
+    BLOCK_BYTES, OLD_BLOCK, create_disk, create_volumes, restart_manager)
+from support.cluster import MIB, Cluster
+from support.nbd_client import NbdClient
+from support.process_cluster import ProcessCluster
+from support.relay import Relay
+from support.vault import VAULT_TOKEN, VAULT_URL, Vault, run_vault
+
+KEY_PATH = "/v1/transit/keys/disks"
+
+
+@pytest.fixture
+def vault(isolated_cluster: ProcessCluster) -> Vault:
+    return isolated_cluster.resource_stack.enter_context(run_vault(isolated_cluster.directory))
+
+
+@pytest.fixture
+def cluster(isolated_cluster: ProcessCluster, vault: Vault) -> ProcessCluster:
+    """A running cluster whose key provider is `vault`."""
+    (token_path := isolated_cluster.directory / "token").write_text(VAULT_TOKEN)
+    token_path.chmod(0o600)
+    isolated_cluster.start_cluster(nodes=3, gateways=2, manager_settings={
+        "vault_key_url": f"{VAULT_URL}/transit/keys/disks", "vault_token_file": token_path,
+        "vault_ca_file": vault.ca_file})
+    return isolated_cluster
+
+
+def expect_saved_block(cluster: ProcessCluster, export: str, gateway: str = "gateway-0") -> None:
+    client = NbdClient(cluster, export, gateway)
+    with expect_replies():
+        assert client.read_range(BLOCK_BYTES, 0, STALL_SECONDS) == OLD_BLOCK
+
+
+@fails_always
+def test_snapshot_attach_fails_or_serves_without_the_key_provider(
+        cluster: ProcessCluster, vault: Vault) -> None:
+    create_disk(cluster, MIB, OLD_BLOCK)
+    cluster.run_command("snapshot", "create", "disk@monday")
+    vault.post_request("sys/seal")
+    result = cluster.run_command("volume", "attach", "disk@monday", "--gateway", "gateway-1",
+                                 check=False)
+
+    if result.returncode == 0:
+        expect_saved_block(cluster, "disk@monday", "gateway-1")
+
+
+@fails_sometimes
+def test_volume_without_its_key_does_not_stop_its_consistency_group(
+        cluster: ProcessCluster, vault: Vault) -> None:
+    data, log = create_volumes(cluster, 2, MIB, "--consistency-group", "db")
+    cluster.run_command("volume", "attach", data, "--gateway", "gateway-0")
+    cluster.write_export(data, OLD_BLOCK)
+    restart_manager(cluster, request_timeout="5s")
+    vault.post_request("sys/seal")
+    assert cluster.run_command("volume", "attach", log, "--gateway", "gateway-0",
+                               check=False).returncode == 1
+    cluster.kill_processes("gateway-0")
+    cluster.start_process("gateway-0")
+
+    expect_saved_block(cluster, data)
+
+
+@fails_always
+def test_gateway_restarts_in_a_new_ipc_namespace_without_a_manager(cluster: ProcessCluster) -> None:
+    cluster.command_prefixes["gateway-0"] = ["unshare", "--ipc"]
+    cluster.kill_processes("gateway-0")
+    cluster.start_process("gateway-0")
+    cluster.wait_until_joined()
+    create_disk(cluster, MIB, OLD_BLOCK)
+    cluster.kill_processes("manager-0", "gateway-0")
+    cluster.start_process("gateway-0")
+
+    expect_saved_block(cluster, "disk")
+
+
+@fails_always
+def test_manager_follows_the_redirect_of_a_vault_standby(cluster: ProcessCluster) -> None:
+    """A standby without request forwarding answers every request like this server."""
+    url = start_http_server(cluster.resource_stack, lambda request: Reply(
+        307, headers={"Location": VAULT_URL.removesuffix("/v1") + request.target}))
+    restart_manager(cluster, vault_key_url=url + KEY_PATH)
+
+    expect_success(cluster.run_command("volume", "create", "disk", "--size", MIB, check=False))
+
+
+@fails_always
+def test_key_rotation_outlasts_the_request_timeout_while_vault_answers(
+        cluster: ProcessCluster) -> None:
+    class DelayingRelay(Relay):
+        def pause_forwarding(self) -> None:
+            time.sleep(0.1)
+
+    create_volumes(cluster, 400)
+    relay = DelayingRelay(cluster.resource_stack, "127.0.0.1:8200")
+    relay.pause_pattern = b"\x17\x03\x03"  # The header of a TLS record with application data.
+    restart_manager(cluster, vault_key_url=f"https://{relay.address}{KEY_PATH}",
+                    request_timeout="4s")
+
+    expect_success(cluster.run_command("key", "rotate", check=False))
+
+
+@fails_always
+def test_key_rotation_adds_a_key_beside_that_of_the_other_site(
+        make_cluster: Callable[[str], Cluster]) -> None:
+    sites = [make_cluster("first"), make_cluster("second")]
+    for site in sites:
+        site.start_cluster(nodes=3, capacity="64MiB", is_encrypted=True)
+        create_volumes(site, 1)
+
+    def list_current_keys() -> set[str]:
+        return {site.query_json("key", "status")["current_wrapping_key"] for site in sites}
+    former_keys = list_current_keys()
+    for source, target in (sites, reversed(sites)):
+        shutil.copytree(source.directory / "keys", target.directory / "keys", dirs_exist_ok=True)
+    for site in sites:
+        site.run_command("key", "rotate")
+
+    expect_true(not list_current_keys() & former_keys, f"a site uses one of {former_keys=}")
+
+
+@fails_sometimes
+def test_clone_during_a_key_rotation_gets_the_new_key(make_cluster: Callable[[], Cluster]) -> None:
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=3, managers=2, capacity="128MiB", is_encrypted=True)
+    cluster.run_command("volume", "create", "image", "--size", MIB)
+    cluster.run_command("snapshot", "create", "image@base")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        rotation = executor.submit(cluster.run_command, "key", "rotate")
+        for index in range(20):
+            if not rotation.done():
+                cluster.run_command("volume", "create", f"clone-{index}", "--from", "image@base")
+                time.sleep(0.1)
+        rotation.result()
+
+    keys = cluster.query_json("key", "status")["wrapping_keys"]
+    expect_true(len(keys) == 1, f"after the rotation, wrapping_keys={keys}")

@@ -1,0 +1,276 @@
+"""Backups in an S3 bucket."""
+
+import base64
+import hashlib
+import json
+import os
+import re
+import subprocess
+from pathlib import Path
+from typing import Callable, NamedTuple
+from xml.etree import ElementTree
+
+import pytest
+
+from known_issues.backup_steps import (
+    GROUP, add_directory_repository, create_backup, create_database, delete_volumes, list_backups,
+    run_backup_command, set_backup_schedule, start_backup_cluster, wait_for_workers)
+from known_issues.expectations import expect_success, expect_true, fails_always, fails_sometimes
+from known_issues.http_proxy import Reply, Request, forward_to_s3, make_s3_error, start_http_server
+from known_issues.steps import (
+    BLOCK_BYTES, attach_volume, create_volumes, list_volume_names, run_catalog_restore)
+from support.catalog_backup import back_up_catalog
+from support.cluster import BINARY, MIB, TIMEOUT_SECONDS, run_program, run_steadydisk, wait_until
+from support.process_cluster import ProcessCluster
+from support.s3 import ACCESS_KEY, BUCKET, SECRET_KEY, SERVER_ADDRESS, S3Server
+
+SERVER_URL = "http://%s:%d" % SERVER_ADDRESS
+LOCK = ("--lock", "30d")
+
+
+class ObjectVersion(NamedTuple):
+    key: str
+    version_id: str
+    size_bytes: int
+
+
+@pytest.fixture
+def cluster(process_cluster: ProcessCluster) -> ProcessCluster:
+    """A running cluster in the network namespace of MinIO."""
+    S3Server(process_cluster.resource_stack, "minio", process_cluster.directory / "s3")
+    start_backup_cluster(process_cluster)
+    return process_cluster
+
+
+def add_repository(cluster: ProcessCluster, *options: str, endpoint: str = SERVER_URL,
+                   mode: int = 0o600, check: bool = True) -> subprocess.CompletedProcess[str]:
+    path = cluster.directory / "repositories/offsite.toml"
+    path.parent.mkdir(exist_ok=True)
+    path.write_text(f'access_key_id = "{ACCESS_KEY}"\nsecret_access_key = "{SECRET_KEY}"\n')
+    path.chmod(mode)
+    return cluster.run_command("repository", "add", "offsite", f"s3://{BUCKET}/site", "--endpoint",
+                               endpoint, *options, check=check)
+
+
+def add_proxied_repository(cluster: ProcessCluster, handle_request: Callable[[Request], Reply],
+                           *options: str, check: bool = True) -> subprocess.CompletedProcess[str]:
+    return add_repository(cluster, *options, check=check,
+                          endpoint=start_http_server(cluster.resource_stack, handle_request))
+
+
+def send_request(method: str, target: str, body: bytes = b"", check: bool = True) -> bytes:
+    """`target` follows the bucket's name in the URL."""
+    digest = base64.b64encode(hashlib.md5(body).digest()).decode()
+    result = subprocess.run(
+        ["curl", "--silent", "--fail-with-body", "--noproxy", "*", "--request", method,
+         "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{ACCESS_KEY}:{SECRET_KEY}",
+         "--header", f"x-amz-content-sha256: {hashlib.sha256(body).hexdigest()}",
+         *(["--header", f"content-md5: {digest}", "--data-binary", "@-"] * (method == "PUT")),
+         f"{SERVER_URL}/{BUCKET}{target}"],
+        input=body, capture_output=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 0 or not check, f"{method} {target}: {result.stdout!r}"
+    return result.stdout
+
+
+def list_versions() -> list[ObjectVersion]:
+    return [ObjectVersion(entry.findtext("{*}Key", ""), entry.findtext("{*}VersionId", ""),
+                          int(entry.findtext("{*}Size", "")))
+            for entry in ElementTree.fromstring(send_request("GET", "?versions=")).findall(
+                "{*}Version")]
+
+
+def expect_locked_packs() -> None:
+    packs = {version for version in list_versions() if version.key.endswith(".pack")}
+    assert packs
+    for pack in packs:
+        send_request("DELETE", f"/{pack.key}?versionId={pack.version_id}", check=False)
+    expect_true(packs <= set(list_versions()), "a plain DELETE has removed a pack")
+
+
+def expect_restore(cluster: ProcessCluster, contents: bytes, *options: str) -> None:
+    expect_success(run_backup_command(cluster, "restore", "db@monday", "copy", *options,
+                                      check=False))
+    cluster.assert_contents(attach_volume(cluster, "copy"), contents)
+
+
+@fails_always
+def test_restore_of_all_volumes_notices_a_short_listing(cluster: ProcessCluster) -> None:
+    """`weed s3` answers with status 200 and no keys if its filer restarts during a listing."""
+    empty_prefixes: set[str] = set()
+
+    def handle_request(request: Request) -> Reply:
+        reply = forward_to_s3(request)
+        if (prefix := request.get_query().get("prefix", "")) in empty_prefixes:
+            empty_prefixes.remove(prefix)
+            reply.body = re.sub(rb"<(Version|Contents|CommonPrefixes)>.*</\1>", b"", reply.body)
+        return reply
+    add_proxied_repository(cluster, handle_request)
+    names = create_volumes(cluster, 4)
+    create_backup(cluster, "--all", "monday")
+    shard = list_backups(cluster, names[0])[0]["id"][:2]
+    delete_volumes(cluster, *names)
+    empty_prefixes.add(f"site/lineages/{shard}")
+    result = run_backup_command(cluster, "restore", "--all", "monday", check=False)
+
+    expect_true(result.returncode != 0 or list_volume_names(cluster) == names,
+                f"the restore has succeeded with only {list_volume_names(cluster)}")
+
+
+@fails_always
+def test_prune_fails_if_the_credentials_may_not_delete_versions(cluster: ProcessCluster) -> None:
+    denied_methods: set[str] = set()
+    add_proxied_repository(cluster, lambda request: (
+        make_s3_error(403, "AccessDenied")
+        if request.method in denied_methods and "versionId" in request.get_query()
+        else forward_to_s3(request)))
+    denied_methods.add("DELETE")
+    create_database(cluster)
+    create_backup(cluster, "db@monday")
+    cluster.write_export("db", os.urandom(MIB))
+    create_backup(cluster, "db@tuesday")
+    result = run_backup_command(cluster, "prune", "db", "--keep", 1, check=False)
+
+    expect_true(result.returncode != 0, f"the prune has succeeded: {result.stdout}{result.stderr}")
+
+
+@fails_always
+def test_backup_is_full_after_its_base_was_archived(cluster: ProcessCluster) -> None:
+    archived_keys: list[str] = []
+
+    def handle_request(request: Request) -> Reply:
+        if request.method == "GET" and request.get_key() in archived_keys:
+            return make_s3_error(403, "InvalidObjectState")
+        reply = forward_to_s3(request)
+        for key in archived_keys:
+            reply.body = re.sub(f"(<Key>{re.escape(key)}</Key>.*?<StorageClass>)STANDARD".encode(),
+                                rb"\1GLACIER", reply.body, count=1)
+        return reply
+    add_proxied_repository(cluster, handle_request)
+    create_database(cluster, 8 * MIB)
+    create_backup(cluster, "db@monday")
+    archived_keys += [version.key for version in list_versions() if version.size_bytes >= 128 << 10]
+    with cluster.open_export("db") as handle:
+        handle.trim(BLOCK_BYTES, 4 * MIB)
+    create_backup(cluster, "db@tuesday", check=False)
+
+    expect_success(create_backup(cluster, "db@wednesday", check=False))
+
+
+@fails_always
+def test_backups_continue_after_a_lock_is_added_to_a_governance_retention(
+        cluster: ProcessCluster) -> None:
+    send_request("PUT", "?object-lock=", (
+        b"<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>"
+        b"<DefaultRetention><Mode>GOVERNANCE</Mode><Days>90</Days></DefaultRetention>"
+        b"</Rule></ObjectLockConfiguration>"))
+    add_repository(cluster)
+    create_database(cluster, 4 * MIB)
+    create_backup(cluster, "db@monday")
+    add_repository(cluster, *LOCK, check=False)  # A refusal is right too.
+    cluster.write_export("db", os.urandom(MIB))
+    create_backup(cluster, "db@tuesday", check=False)
+
+    expect_success(create_backup(cluster, "db@wednesday", check=False))
+
+
+@fails_always
+@pytest.mark.parametrize("status, code", [
+    pytest.param(499, "ClientDisconnected", id="graceful-restart-of-minio"),
+    pytest.param(400, "IncompleteBody", id="truncated-upload")])
+def test_job_repeats_an_interrupted_upload(cluster: ProcessCluster, status: int, code: str) -> None:
+    errors = [make_s3_error(status, code)]
+    add_proxied_repository(cluster, lambda request: (
+        errors.pop() if errors and request.method == "PUT" and request.get_key().endswith(".pack")
+        else forward_to_s3(request)))
+    create_database(cluster)
+
+    expect_success(create_backup(cluster, "db@monday", check=False))
+
+
+@fails_sometimes
+def test_locked_schedule_has_a_constant_request_count(cluster: ProcessCluster) -> None:
+    request_counts = [0]  # One for each run.
+
+    def handle_request(request: Request) -> Reply:
+        if request.method == "PUT" and "/groups/" in request.get_key():
+            request_counts.append(0)
+        request_counts[-1] += 1
+        return forward_to_s3(request)
+    add_proxied_repository(cluster, handle_request, *LOCK)
+    create_volumes(cluster, 2, MIB, *GROUP)
+    set_backup_schedule(cluster, "1s")
+    wait_until(lambda: len(request_counts) > 13, "the schedule has run 13 times")
+
+    expect_true(max(request_counts[10:13]) < 1.5 * max(request_counts[2:5]), f"{request_counts=}")
+
+
+@fails_always
+def test_lock_is_refused_if_the_server_ignores_it(cluster: ProcessCluster) -> None:
+    # The proxy removes signed headers, so it forwards each request without a signature.
+    send_request("PUT", "?policy=", json.dumps({"Version": "2012-10-17", "Statement": [{
+        "Effect": "Allow", "Principal": "*", "Action": "s3:*",
+        "Resource": [f"arn:aws:s3:::{BUCKET}", f"arn:aws:s3:::{BUCKET}/*"]}]}).encode())
+
+    def handle_request(request: Request) -> Reply:
+        request.headers = {name: value for name, value in request.headers.items()
+                           if name.lower() in ("content-md5", "range")}
+        return forward_to_s3(request)
+    create_database(cluster)
+
+    if add_proxied_repository(cluster, handle_request, *LOCK, check=False).returncode == 0:
+        create_backup(cluster, "db@monday")
+        expect_locked_packs()
+
+
+@fails_always
+def test_catalog_restore_keeps_the_lock_of_a_repository(cluster: ProcessCluster) -> None:
+    add_repository(cluster)
+    create_database(cluster)
+    backup_path = back_up_catalog(cluster)
+    add_repository(cluster, *LOCK)
+    run_catalog_restore(cluster, backup_path)
+    wait_for_workers(cluster)
+    cluster.run_command("repository", "resume-pruning", "offsite")
+
+    if create_backup(cluster, "db@monday", check=False).returncode == 0:
+        expect_locked_packs()
+
+
+@fails_always
+def test_copied_tombstone_does_not_hide_a_locked_backup(cluster: ProcessCluster) -> None:
+    add_repository(cluster, *LOCK)
+    path = add_directory_repository(cluster, cluster.directory / "local", "local")
+    contents = create_database(cluster)
+    create_backup(cluster, "db@monday")
+    backup_id = list_backups(cluster, "db")[0]["id"]
+    cluster.run_command("backup", "create", "db@monday", "--repository", "local")
+    cluster.run_command("backup", "prune", "--repository", "local")
+    for tombstone in path.rglob("*.tombstone"):
+        send_request("PUT", f"/site/{tombstone.relative_to(path)}", tombstone.read_bytes())
+
+    expect_restore(cluster, contents, "--id", backup_id)
+
+
+@fails_always
+def test_empty_version_of_the_marker_does_not_block_a_locked_backup(
+        cluster: ProcessCluster) -> None:
+    add_repository(cluster, *LOCK)
+    contents = create_database(cluster)
+    create_backup(cluster, "db@monday")
+    send_request("PUT", "/site/steadydisk-repository")
+    add_repository(cluster, *LOCK, check=False)
+
+    expect_restore(cluster, contents)
+
+
+@fails_always
+def test_installation_does_not_expose_the_repository_secret(
+        cluster: ProcessCluster, tmp_path: Path) -> None:
+    """The manual's `rsync -a` gives /etc/steadydisk the mode of the host's directory."""
+    run_steadydisk("init", tmp_path / "fleet", "--control", "control-1=192.0.2.1")
+    run_program("sh", "-c", 'umask 022; exec "$@"', "sh", BINARY, "join", "worker",
+                tmp_path / "fleet", "backup-1")
+    mode = (tmp_path / "fleet/hosts/backup-1").stat().st_mode
+
+    expect_true(mode & 0o001 == 0 or add_repository(cluster, mode=0o644, check=False).returncode,
+                f"the worker accepts a world-readable secret in a directory with {mode=:o}")
