@@ -6,10 +6,16 @@ import struct
 import time
 from pathlib import Path
 
-from known_issues.expectations import expect_replies, fails_always, fails_sometimes
+import nbd
+import pytest
+
+from known_issues.expectations import (
+    STALL_SECONDS, expect_replies, expect_true, fails_always, fails_sometimes, poll_until)
+from known_issues.network_faults import (
+    FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
 from known_issues.steps import (
-    BLOCK_BYTES, EXTENT_BYTES, OLD_BLOCK, create_disk, get_store_path)
-from support.cluster import MIB, wait_until
+    BLOCK_BYTES, EXTENT_BYTES, OLD_BLOCK, create_disk, create_volumes, get_store_path)
+from support.cluster import MIB, run_steadydisk, wait_until
 from support.fault_device import FaultDevice
 from support.journal import SECTOR_HEADER, get_journal_blocks
 from support.nbd_client import NbdClient
@@ -158,3 +164,57 @@ def test_status_is_ok_only_after_a_damaged_journal_is_repaired(
             for client in clients:
                 client.read_range(MIB // 2, 0, RECOVERY_SECONDS)
         cluster.start_process(late)
+
+
+@fails_sometimes
+@pytest.mark.usefixtures("raise_file_limit")
+def test_writes_resume_without_a_manager_after_a_partition_and_a_power_loss(
+        isolated_cluster: ProcessCluster) -> None:
+    cluster = isolated_cluster
+    cluster.start_cluster(nodes=0, gateways=4)
+    for index in range(6):
+        with (path := cluster.directory / f"sparse-{index}.image").open("wb") as file:
+            file.truncate(20 << 30)
+        run_steadydisk("format", path)
+        mark_daemons(cluster, f"node-{index}")
+        cluster.add_node(device=path)
+    cluster.wait_until_joined()
+    time.sleep(3)  # A node that counts as slow gets no copies.
+    poll_until(lambda: not any(node["is_slow"] for node in cluster.get_status()["nodes"]))
+    names = create_volumes(cluster, 1200, 2 * MIB)
+    clients: list[NbdClient] = []
+    cluster.stack.callback(clients.clear)
+    for index, gateway in enumerate(cluster.list_names("gateway")):
+        cluster.run_command("volume", "attach", *names[index::4], "--gateway", gateway)
+        clients += [NbdClient(cluster, name, gateway) for name in names[index::4]]
+    for client in clients:
+        client.write_range(OLD_BLOCK)
+    cluster.wait_until_healthy()
+    cluster.kill_processes("manager-0")
+
+    def have_all_replies() -> bool:
+        for handle in (client.handle for client in clients):
+            while handle.aio_in_flight() and handle.poll(0):
+                pass
+        return not any(client.handle.aio_in_flight() for client in clients)
+
+    set_packet_rules(f"{FROM_MARKED_DAEMON} tcp dport {NODE_PORTS} drop")
+    data = bytearray(os.urandom(36 << 10))
+    for client in clients:
+        for index in range(14):
+            client.handle.aio_pwrite(data, index << 16)
+        while client.handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE:
+            if not client.handle.poll(20):
+                break
+    poll_until(have_all_replies, 6)
+    # Appends pass, but their replies do not.
+    set_packet_rules(f"{FROM_MARKED_DAEMON} tcp sport {NODE_PORTS} meta length gt 60 drop")
+    poll_until(have_all_replies, 6)
+    cluster.kill_processes(*cluster.list_names("node"))
+    set_packet_rules()
+    for name in cluster.list_names("node"):
+        cluster.start_process(name)
+
+    has_resumed = poll_until(have_all_replies, 2 * STALL_SECONDS)
+    stalled_count = sum(client.handle.aio_in_flight() > 0 for client in clients)
+    expect_true(has_resumed, f"every node runs, but {stalled_count=} volumes have no reply")
