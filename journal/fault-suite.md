@@ -392,7 +392,7 @@ and encrypted volumes, on a loaded machine, once each.
 | `faults.power_losses --count 50 --seed 4102 --encrypt`, NBD only | 119,581 | 110,764 | 0 |
 
 Of 45,400 new simulator seeds from 31000000, nearly all on commits before the freeze, five failed. Three were errors of
-the checkers, since corrected. Two are undiagnosed [known issues](../docs/known-issues.md): 31029082 and 31042665.
+the checkers, since corrected. Two are undiagnosed [known issues](../README.md#known-issues): 31029082 and 31042665.
 Neither reports lost or wrong data, but a seed ends at its first violation.
 
 The records do not check P4 or P5, Vault, S3, QEMU, a reload through systemd, or standby volumes. After a reload the

@@ -150,6 +150,6 @@ With rule 5 it passed 33,011 runs, which stored 1,206 of that rule's substitutes
 ## What remains
 
 - Rules 2 to 4 need cluster version 4. Their tests record the old results below it.
-- After 256 doubtful writes, a group's list may have dropped the record of a suspended write, so an install still skips that write and its successors. Their blocks stay in partial copies. It is a [known stall](../docs/known-issues.md#stalls-and-io-errors).
+- After 256 doubtful writes, a group's list may have dropped the record of a suspended write, so an install still skips that write and its successors. Their blocks stay in partial copies. It is a [known stall](../README.md#stalls-crashes-and-io-errors).
 - The proofs for [tears of 0.2.0](bug-write-torn-twice.md#no-fix-exists-for-two-corruptions) and for [a sole corrupt copy](bug-recovery-waits.md#a-loss-that-cannot-be-avoided) still hold, since each compares disks that are equal before this release starts.
   The former need a store that 0.2.0 opened last, or a damaged position from one. `has_legacy_tail` keeps the cluster below version 4 until none is left.

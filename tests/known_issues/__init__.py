@@ -1,1 +1,1 @@
-"""Tests of the entries of docs/known-issues.md."""
+"""Tests of the known issues in README.md."""
