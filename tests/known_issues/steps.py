@@ -1,9 +1,11 @@
 """Steps that several tests share."""
 
+import contextlib
 import mmap
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 from typing import Any, Optional
 
@@ -236,3 +238,23 @@ def run_catalog_restore(cluster: ProcessCluster, backup_path: Path) -> None:
     for name in ("etcd-0", "manager-0"):
         cluster.start_process(name)
     cluster.wait_until_joined()
+
+
+def add_relayed_gateway(cluster: ProcessCluster) -> Relay:
+    """Returns the relay of its connection to the manager."""
+    relay = Relay(cluster.resource_stack, cluster.manager_addresses[0])
+    cluster.add_gateway(managers=[relay.address])
+    cluster.wait_until_joined()
+    return relay
+
+
+class DelayingRelay(Relay):
+    """Delays each chunk from a client that contains `pattern`."""
+
+    def __init__(self, stack: contextlib.ExitStack, target: str, pattern: bytes,
+                 delay_seconds: float) -> None:
+        super().__init__(stack, target)
+        self.pause_pattern, self.delay_seconds = pattern, delay_seconds
+
+    def pause_forwarding(self) -> None:
+        time.sleep(self.delay_seconds)

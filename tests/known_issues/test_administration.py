@@ -5,13 +5,16 @@ import signal
 import time
 
 from e2e.test_name_resolution import RESOLVER_FILES, SERVER_FAILURE, NameServer
-from known_issues.expectations import expect_success, expect_true, fails_always, fails_sometimes
+from known_issues.expectations import (
+    expect_success, expect_true, fails_always, fails_sometimes, poll_until)
 from known_issues.network_faults import (
     FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
 from known_issues.steps import (
-    OLD_BLOCK, create_disk, find_manager, get_node, restart_manager, run_with_timeout,
-    wait_until_down)
+    OLD_BLOCK, add_relayed_gateway, create_disk, find_manager, get_highest_usage, get_node,
+    restart_manager, run_with_timeout, wait_until_down)
+from support.api import ApiClient
 from support.cluster import MIB, wait_until
+from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 
@@ -130,3 +133,56 @@ def test_rebuilt_nodes_of_a_dead_host_are_removed_after_a_manager_restart(
     time.sleep(8)  # The new leader waits for the reports of all nodes.
 
     expect_success(cluster.run_command("node", "remove", names[0], check=False))
+
+
+@fails_always
+def test_change_with_an_old_revision_outdates_a_delayed_deletion(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, gateways=0)
+    api = ApiClient(cluster.add_api_daemon(), None)
+    cluster.stack.callback(api.channel.close)
+    api.call_method("CreateVolume", request_id="1", name="db", size_bytes=MIB)
+    old_revision = api.read_revision("db")
+    revision = api.change_volume("ResizeVolume", "db", request_id="2", size_bytes=2 * MIB).revision
+
+    if api.get_code("ResizeVolume", request_id="3", name="db", size_bytes=3 * MIB,
+                    expected_revision=old_revision) == "OK":
+        code = api.get_code("DeleteVolume", request_id="4", name="db", expected_revision=revision)
+        expect_true(code == "FAILED_PRECONDITION", f"the outdated DeleteVolume gives {code=}")
+
+
+@fails_sometimes
+def test_snapshot_deletion_respects_a_reader_on_a_silent_gateway(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, gateways=0)
+    relay = add_relayed_gateway(cluster)
+    create_disk(cluster, MIB, OLD_BLOCK)
+    cluster.run_command("snapshot", "create", "disk@first")
+    reader = NbdClient(cluster, "disk@first")
+    reader.read_range(len(OLD_BLOCK))
+    relay.start_partition()
+    cluster.kill_processes("manager-0")
+    cluster.start_process("manager-0")
+    wait_until(lambda: cluster.get_status()["gateways"][0]["state"] == "down", "it is down")
+    assert reader.read_range(len(OLD_BLOCK)) == OLD_BLOCK
+
+    result = cluster.run_command("snapshot", "delete", "disk@first", check=False)
+    expect_true(result.returncode != 0, "the snapshot is deleted without --force")
+
+
+@fails_sometimes
+def test_drain_does_not_fill_the_metadata_of_other_nodes(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(manager_settings={"rebalance_delay": "1s"})
+    cluster.create_attached_volume("db", 32 * MIB)
+    for index in range(66):  # They take about 80% of each node's metadata.
+        cluster.run_command("volume", "create", f"thin-{index}", "--size", "256GiB", check=False)
+    if (cluster.run_command("snapshot", "create", "db@before", check=False).returncode
+            or cluster.run_command("node", "drain", "node-3", "--no-wait", check=False).returncode):
+        return
+    poll_until(lambda: get_highest_usage(cluster, "metadata_bytes", "metadata_limit_bytes") > 0.92,
+               60)
+
+    expect_success(cluster.run_command("snapshot", "create", "db@after", check=False))

@@ -6,13 +6,13 @@ import pytest
 
 from known_issues.expectations import (
     STALL_SECONDS, expect_true, fails_always, fails_sometimes, poll_until)
-from known_issues.steps import OLD_BLOCK, list_volume_names, run_catalog_restore
+from known_issues.steps import (
+    OLD_BLOCK, add_relayed_gateway, list_volume_names, run_catalog_restore)
 from support.catalog_backup import back_up_catalog
 from support.cluster import MIB, REPOSITORY, wait_until
 from support.csi import BLOCK, MIGRATION, SHARED_BLOCK, Controller, get_object_name, run_controller
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
-from support.relay import Relay
 
 
 @pytest.fixture
@@ -78,9 +78,7 @@ def test_snapshot_id_survives_a_catalog_restore(
 @fails_sometimes
 def test_repeated_expansion_succeeds_only_once_the_gateway_has_the_size(
         cluster: ProcessCluster, controller: Controller) -> None:
-    relay = Relay(cluster.resource_stack, cluster.manager_addresses[0])
-    gateway = cluster.add_gateway(managers=[relay.address])
-    cluster.wait_until_joined()
+    relay, gateway = add_relayed_gateway(cluster), "gateway-2"
     volume_id = controller.create_volume("data")
     export = controller.publish_volume(volume_id, gateway)
     relay.start_partition()

@@ -14,7 +14,9 @@ from known_issues.backup_steps import (
     start_backup_cluster, wait_for_workers)
 from known_issues.expectations import (
     expect_success, expect_true, fails_always, fails_sometimes, poll_until)
-from known_issues.steps import create_volumes, find_manager, list_volume_names, start_program
+from known_issues.steps import (
+    BLOCK_BYTES, DelayingRelay, corrupt_data, create_volumes, find_manager, list_volume_names,
+    restart_daemon, start_program)
 from support.cluster import MIB, TIMEOUT_SECONDS, run_program, wait_until
 from support.process_cluster import ProcessCluster
 
@@ -200,3 +202,69 @@ def test_job_survives_a_short_outage_of_a_mount(process_cluster: ProcessCluster)
     cluster.signal_process("worker-0", signal.SIGCONT)
 
     expect_success(cluster.run_command("backup", "wait", batch_id, check=False))
+
+
+@fails_always
+def test_restore_of_all_volumes_notices_a_symbolic_link(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    repository = start_with_repository(cluster)
+    names = create_volumes(cluster, 2)
+    create_backup(cluster, "--all", "monday")
+    path = next(repository.rglob(list_backups(cluster, names[0])[0]["id"].split("/")[0]))
+    path.symlink_to(path.rename(cluster.directory / "second-disk"))
+    delete_volumes(cluster, *names)
+    result = run_backup_command(cluster, "restore", "--all", "monday", check=False)
+
+    expect_true(list_volume_names(cluster) == names or result.returncode != 0
+                or "warning" in result.stderr, f"only {list_volume_names(cluster)} are restored")
+
+
+@fails_sometimes
+def test_failing_schedule_does_not_accumulate_packs(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    path = start_with_repository(cluster, capacity_bytes=128 * MIB)
+    contents = create_database(cluster, 40 * MIB)
+    for name in cluster.list_names("node"):  # The restart empties its cache.
+        cluster.wait_until_healthy()
+        restart_daemon(cluster, name)
+    cluster.wait_until_healthy()
+    for name in cluster.list_names("node"):
+        corrupt_data(cluster, name, contents[-BLOCK_BYTES:][:64])
+    set_backup_schedule(cluster, "2s")
+
+    def get_size() -> int:
+        return int(run_program("du", "--summarize", "--bytes", path, check=False).stdout.split()[0])
+    expect_true(not poll_until(lambda: get_size() > 4 * len(contents), 30),
+                f"the repository has {get_size()} bytes, and {len(list_backups(cluster))} backups")
+
+
+@fails_always
+def test_backup_of_a_restored_volume_is_pruned_by_name(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    start_with_repository(cluster)
+    cluster.run_command("volume", "create", "db", "--size", MIB)
+    create_backup(cluster, "db@monday")
+    delete_volumes(cluster, "db")
+    run_backup_command(cluster, "restore", "db@monday", "db")
+    run_backup_command(cluster, "prune", "db", "--keep", 0)
+    create_backup(cluster, "db@tuesday")
+
+    expect_success(run_backup_command(cluster, "prune", "db@tuesday", check=False))
+
+
+@fails_sometimes
+def test_schedule_takes_no_snapshot_of_an_empty_restore_target(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    start_with_repository(cluster)
+    create_database(cluster)
+    create_backup(cluster, "db@monday")
+    relay = DelayingRelay(cluster.resource_stack, cluster.manager_addresses[0], b"restored", 1.2)
+    cluster.settings["worker-0"]["managers"] = [relay.address]
+    restart_daemon(cluster, "worker-0")
+    cluster.run_command("snapshot", "schedule", "set", "frequent", "--all", "--every", "1s",
+                        "--keep", 1000)
+    run_backup_command(cluster, "restore", "db@monday", "restored", check=False)
+
+    names = [snapshot["name"] for snapshot in cluster.query_json("snapshot", "list", "restored")]
+    expect_true(names[0] == "monday", f"{names[0]} is older than the restored snapshot")

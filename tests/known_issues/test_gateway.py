@@ -18,10 +18,11 @@ from known_issues.expectations import (
 from known_issues.network_faults import (
     FROM_MARKED_DAEMON, LIMIT_RATE, NODE_PORTS, create_slow_link, mark_daemons, set_packet_rules)
 from known_issues.steps import (
-    BLOCK_BYTES, NEW_BLOCK, OLD_BLOCK, attach_volume, create_disk, create_volumes, start_program,
-    start_relayed_command)
+    BLOCK_BYTES, NEW_BLOCK, OLD_BLOCK, add_relayed_gateway, attach_volume, create_disk,
+    create_volumes, get_first_group, start_program, start_relayed_command)
 from support.cluster import (
-    MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, connect_new_client, wait_until)
+    BINARY, MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, connect_new_client, run_steadydisk,
+    wait_until)
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.relay import Relay
@@ -29,6 +30,11 @@ from support.tls import NBD_OPTION_MAGIC
 
 NBD_OPT_INFO = 6
 PF_MEMALLOC_NOIO = 0x80000  # The task flag that PR_SET_IO_FLUSHER sets.
+
+
+def get_resident_kib(cluster: ProcessCluster) -> int:
+    status = Path(f"/proc/{cluster.processes['gateway-0'].pid}/status").read_text()
+    return int(re.findall(r"VmRSS:\s+(\d+)", status)[0])
 
 
 @fails_always
@@ -150,13 +156,9 @@ def test_idle_connections_take_constant_memory_each(process_cluster: ProcessClus
     cluster = process_cluster
     cluster.start_cluster(nodes=3)
     create_disk(cluster, MIB, OLD_BLOCK)
-
-    def get_resident_kib() -> int:
-        status = Path(f"/proc/{cluster.processes['gateway-0'].pid}/status").read_text()
-        return int(re.findall(r"VmRSS:\s+(\d+)", status)[0])
-    initial_kib = get_resident_kib()
+    initial_kib = get_resident_kib(cluster)
     handles = [connect_new_client(cluster.get_nbd_socket(), "disk") for _ in range(1200)]
-    kib_per_connection = (get_resident_kib() - initial_kib) // len(handles)
+    kib_per_connection = (get_resident_kib(cluster) - initial_kib) // len(handles)
     handles.clear()
 
     expect_true(kib_per_connection <= 32, f"{kib_per_connection=}")
@@ -244,3 +246,65 @@ def test_gateway_unit_is_ordered_before_kubelet() -> None:
     unit = (REPOSITORY / "packaging/systemd/steadydisk-gateway.service.in").read_text()
 
     expect_true(re.search(r"^Before=.*kubelet", unit, re.M), "no Before= names kubelet")
+
+
+@fails_sometimes
+def test_destination_finds_a_moved_group_without_a_manager(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=6, manager_settings={"rebalance_delay": "1s"})
+    relay = add_relayed_gateway(cluster)
+    create_disk(cluster, 4 * MIB, OLD_BLOCK)
+    cluster.run_command("volume", "migrate", "disk", "--to", "gateway-1")
+    client = NbdClient(cluster, "disk", "gateway-1")
+    client.read_range(BLOCK_BYTES)
+    relay.start_partition()
+    old_nodes = get_first_group(cluster)["nodes"]
+    cluster.run_command("node", "drain", *old_nodes)
+    cluster.kill_processes(*old_nodes)
+
+    with expect_replies():
+        assert client.read_range(BLOCK_BYTES, 0, STALL_SECONDS) == OLD_BLOCK
+
+
+@fails_sometimes
+def test_writes_of_closed_connections_stay_within_the_memory_budget(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    names = create_volumes(cluster, 56, 32 * MIB)
+    cluster.run_command("volume", "attach", *names, "--gateway", "gateway-0")
+    cluster.kill_processes("node-1", "node-2")
+    initial_kib, data = get_resident_kib(cluster), bytearray(b"n" * 32 * MIB)
+    for name in names:
+        client = NbdClient(cluster, name)
+        client.handle.aio_pwrite(data, 0)
+        while client.handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE:
+            if not client.handle.poll(5000):
+                return  # The budget holds the write back.
+        time.sleep(0.1)
+        client.close_connection()
+
+    added_mib = (get_resident_kib(cluster) - initial_kib) >> 10
+    expect_true(added_mib <= 1536, f"{added_mib=}, with a budget of 1 GiB")
+
+
+@fails_sometimes
+def test_reload_succeeds_during_the_attach_of_an_encrypted_volume(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    run_steadydisk("key", "init", key_directory := cluster.directory / "keys")
+    cluster.start_cluster(nodes=3, gateways=0, manager_settings={"key_directory": key_directory})
+    cluster.run_command("volume", "create", "disk", "--size", MIB)
+    relay = add_relayed_gateway(cluster)
+    time.sleep(2)
+    relay.pause_forwarding()  # It holds the gateway's request for the key.
+    start_program(cluster, BINARY, "--config", cluster.config_path, "volume", "attach", "disk",
+                  "--gateway", "gateway-0")
+    time.sleep(0.5)
+    successor = start_program(cluster, *cluster.prepare_command("gateway-0"), "--take-over")
+    poll_until(lambda: "handing over" in cluster.read_log("gateway-0"))
+    relay.resume_forwarding()
+    wait_until(lambda: successor.poll() is not None or not cluster.is_running("gateway-0"),
+               "one of the two processes has exited")
+
+    expect_true(successor.poll() is None, cluster.read_log("gateway-0").splitlines()[-3:])

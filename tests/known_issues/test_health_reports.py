@@ -16,6 +16,7 @@ from known_issues.steps import (
 from support.cluster import MIB, REPOSITORY, run_program, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
+from support.relay import Relay
 from support.spares import list_groups, wait_for_heartbeats
 
 STRIPE_UNIT_BYTES = 64 << 10
@@ -202,3 +203,19 @@ def test_status_warns_that_a_dead_device_would_fill_its_sibling(
     result = cluster.run_command("snapshot", "create", "disk-0@after", check=False)
 
     expect_true(result.returncode == 0, f"without an earlier warning: {result.stderr}")
+
+
+@fails_sometimes
+def test_serving_volume_is_not_reported_as_unavailable(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=0)
+    relay = Relay(cluster.resource_stack, cluster.manager_addresses[0])
+    names = [cluster.add_node(managers=[relay.address]) for _ in range(3)]
+    cluster.wait_until_joined()
+    client = create_disk(cluster, MIB, OLD_BLOCK)
+    relay.start_partition()
+    wait_until_down(cluster, *names)
+    client.write_range(NEW_BLOCK)
+
+    expect_true(not poll_until(lambda: cluster.get_status()["health"] == "unavailable"),
+                "health is unavailable, although the only volume serves")

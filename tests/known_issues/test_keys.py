@@ -11,14 +11,14 @@ from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_success, expect_true, fails_always, fails_sometimes)
 from known_issues.http_proxy import Reply, start_http_server
 from known_issues.steps import (
-    BLOCK_BYTES, OLD_BLOCK, create_disk, create_volumes, restart_manager)
+    BLOCK_BYTES, OLD_BLOCK, DelayingRelay, create_disk, create_volumes, restart_manager)
 from support.cluster import MIB, Cluster
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
-from support.relay import Relay
 from support.vault import VAULT_TOKEN, VAULT_URL, Vault, run_vault
 
 KEY_PATH = "/v1/transit/keys/disks"
+TLS_DATA_RECORD_HEADER = b"\x17\x03\x03"
 
 
 @pytest.fixture
@@ -98,13 +98,8 @@ def test_manager_follows_the_redirect_of_a_vault_standby(cluster: ProcessCluster
 @fails_always
 def test_key_rotation_outlasts_the_request_timeout_while_vault_answers(
         cluster: ProcessCluster) -> None:
-    class DelayingRelay(Relay):
-        def pause_forwarding(self) -> None:
-            time.sleep(0.1)
-
     create_volumes(cluster, 400)
-    relay = DelayingRelay(cluster.resource_stack, "127.0.0.1:8200")
-    relay.pause_pattern = b"\x17\x03\x03"  # The header of a TLS record with application data.
+    relay = DelayingRelay(cluster.resource_stack, "127.0.0.1:8200", TLS_DATA_RECORD_HEADER, 0.1)
     restart_manager(cluster, vault_key_url=f"https://{relay.address}{KEY_PATH}",
                     request_timeout="4s")
 

@@ -5,9 +5,10 @@ import hashlib
 import json
 import os
 import re
+import shutil
 import subprocess
 from pathlib import Path
-from typing import Callable, NamedTuple
+from typing import Callable, Iterable, NamedTuple
 from xml.etree import ElementTree
 
 import pytest
@@ -35,9 +36,13 @@ class ObjectVersion(NamedTuple):
 
 
 @pytest.fixture
-def cluster(process_cluster: ProcessCluster) -> ProcessCluster:
-    """A running cluster in the network namespace of MinIO."""
-    S3Server(process_cluster.resource_stack, "minio", process_cluster.directory / "s3")
+def server(process_cluster: ProcessCluster) -> S3Server:
+    return S3Server(process_cluster.resource_stack, "minio", process_cluster.directory / "s3")
+
+
+@pytest.fixture
+def cluster(process_cluster: ProcessCluster, server: S3Server) -> ProcessCluster:
+    """A running cluster in the network namespace of `server`."""
     start_backup_cluster(process_cluster)
     return process_cluster
 
@@ -79,11 +84,16 @@ def list_versions() -> list[ObjectVersion]:
                 "{*}Version")]
 
 
+def delete_versions(versions: Iterable[ObjectVersion]) -> None:
+    """The locked ones remain."""
+    for version in versions:
+        send_request("DELETE", f"/{version.key}?versionId={version.version_id}", check=False)
+
+
 def expect_locked_packs() -> None:
     packs = {version for version in list_versions() if version.key.endswith(".pack")}
     assert packs
-    for pack in packs:
-        send_request("DELETE", f"/{pack.key}?versionId={pack.version_id}", check=False)
+    delete_versions(packs)
     expect_true(packs <= set(list_versions()), "a plain DELETE has removed a pack")
 
 
@@ -274,3 +284,26 @@ def test_installation_does_not_expose_the_repository_secret(
 
     expect_true(mode & 0o001 == 0 or add_repository(cluster, mode=0o644, check=False).returncode,
                 f"the worker accepts a world-readable secret in a directory with {mode=:o}")
+
+
+@fails_always
+def test_increment_locks_inherited_packs_that_have_lost_their_retention(
+        cluster: ProcessCluster, server: S3Server) -> None:
+    add_repository(cluster, *LOCK)
+    create_database(cluster, 4 * MIB)
+    create_backup(cluster, "db@monday")
+    objects = {version.key: send_request("GET", f"/{version.key}") for version in list_versions()}
+    server.process.kill()
+    server.process.wait()
+    shutil.rmtree(server.directory / "data")
+    (server.directory / "data").mkdir()
+    server.start_server()
+    wait_until(server.try_create_bucket, "the new server has the bucket")
+    for key, contents in objects.items():
+        send_request("PUT", f"/{key}", contents)
+    add_repository(cluster, *LOCK)
+    cluster.write_export("db", os.urandom(BLOCK_BYTES))
+    create_backup(cluster, "db@tuesday")
+    delete_versions(list_versions())
+
+    expect_success(run_backup_command(cluster, "restore", "db@tuesday", "copy", check=False))

@@ -141,3 +141,23 @@ def test_demoted_volume_follows_or_names_a_source_with_another_key(
 
     error = str(get_standby(first)["last_error"])
     expect_true("permission denied" not in error, error)
+
+
+@fails_always
+def test_resumed_standby_reports_only_a_recovery_point_that_exists(
+        make_cluster: MakeCluster) -> None:
+    source, target = start_sites(make_cluster)
+    source.create_attached_volume("db", MIB)
+    create_backup(source, "db@first")
+    target.run_command("standby", "create", "db", *OFFSITE, *MAX_LAG)
+    backup_path = back_up_catalog(target)
+    create_backup(source, "db@second")
+    wait_until(lambda: [snapshot["name"] for snapshot in target.query_json("snapshot", "list", "db")
+                        ] == ["second"], "the previous recovery point is deleted")
+    shutil.rmtree(target.directory.parent / "offsite/lineages")  # Nothing more can be imported.
+    target.run_command("catalog", "restore", backup_path)
+    target.run_command("standby", "resume", "db")
+    snapshot = get_standby(target)["snapshot"]
+    result = target.run_command("standby", "promote", "db", check=False)
+
+    expect_true(result.returncode == 0 or snapshot is None, f"{snapshot=}, but {result.stderr}")
