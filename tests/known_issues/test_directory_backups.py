@@ -268,3 +268,16 @@ def test_schedule_takes_no_snapshot_of_an_empty_restore_target(
 
     names = [snapshot["name"] for snapshot in cluster.query_json("snapshot", "list", "restored")]
     expect_true(names[0] == "monday", f"{names[0]} is older than the restored snapshot")
+
+
+@fails_always
+def test_group_backup_reports_a_member_without_the_snapshot(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    start_with_repository(cluster)
+    names = create_volumes(cluster, 2, MIB, *GROUP)
+    cluster.run_command("snapshot", "create", *GROUP, "monday")
+    cluster.run_command("snapshot", "delete", f"{names[1]}@monday")
+    result = run_backup_command(cluster, "create", *GROUP, "monday", check=False)
+
+    expect_true(result.returncode != 0 or "warning" in result.stderr, result.stdout)

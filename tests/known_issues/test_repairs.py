@@ -1,0 +1,108 @@
+"""Scrubs and rebuilds that never reach a copy, and the report of a salvage."""
+
+import os
+import signal
+import time
+
+from known_issues.expectations import expect_true, fails_sometimes
+from known_issues.steps import corrupt_data, create_disk, get_node
+from support.cluster import MIB
+from support.process_cluster import ProcessCluster
+from support.spares import list_groups, wait_for_spares
+
+
+def count_corrupt_blocks(cluster: ProcessCluster) -> int:
+    return int(get_node(cluster, "node-0")["statistics"]["corrupt_block_count"])
+
+
+@fails_sometimes
+def test_scrub_reaches_old_copies_while_clones_are_replaced(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, capacity_bytes=96 * MIB, scrub_interval="6s")
+    create_disk(cluster, 32 * MIB, contents := os.urandom(MIB), "archive")
+    create_disk(cluster, 32 * MIB, os.urandom(4 * MIB), "template")
+    cluster.run_command("snapshot", "create", "template@base")
+    for index in range(24):
+        start_time = time.monotonic()
+        cluster.run_command("volume", "create", f"clone-{index}", "--from", "template@base")
+        cluster.run_command("volume", "wait", f"clone-{index}")
+        cluster.run_command("volume", "delete", f"clone-{index - 1}", "--if-exists")
+        if index == 10:  # By now the pass has reached the clones.
+            assert corrupt_data(cluster, "node-0", contents[:64])
+        time.sleep(max(0, start_time + 1 - time.monotonic()))
+
+    expect_true(count_corrupt_blocks(cluster), "the scrub has found nothing in two intervals")
+
+
+@fails_sometimes
+def test_scrub_reaches_new_copies_of_a_node_that_keeps_restarting(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, scrub_interval="10s")
+    images = [os.urandom(2 * MIB) for _ in range(4)]
+    for index, image in enumerate(images):
+        create_disk(cluster, 32 * MIB, image, f"disk-{index}")
+    cluster.wait_until_healthy()
+    time.sleep(2)
+    cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
+    assert sum(corrupt_data(cluster, "node-0", image[offset:offset + 64])
+               for image in images[2:] for offset in range(0, MIB // 2, 64 << 10))
+    corrupt_count = 0
+    for _ in range(8):
+        cluster.start_process("node-0")
+        cluster.wait_until_joined()
+        time.sleep(2)
+        corrupt_count += count_corrupt_blocks(cluster)
+        cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
+
+    expect_true(corrupt_count, "eight runs of the node have found no corrupt block")
+
+
+@fails_sometimes
+def test_dead_host_is_rebuilt_while_another_of_its_rack_keeps_restarting(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=0, manager_settings={"rack_timeout": "5s"})
+    for index in range(8):
+        cluster.add_node(rack=f"rack-{index % 4}")
+    cluster.wait_until_joined()
+    for index in range(2):
+        create_disk(cluster, 32 * MIB, os.urandom(MIB), f"disk-{index}")
+    cluster.wait_until_healthy()
+    initial_count = get_node(cluster, "node-0")["replica_count"]
+    cluster.kill_processes("node-0")
+    for _ in range(5):
+        cluster.kill_processes("node-4")
+        time.sleep(1)
+        cluster.start_process("node-4")
+        time.sleep(2.5)
+
+    degraded_count = cluster.get_status()["degraded_group_count"]
+    expect_true(degraded_count < max(initial_count, 1), f"{degraded_count=}, {initial_count=}")
+
+
+@fails_sometimes
+def test_salvage_report_locates_every_stale_unit(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=12)
+    client = create_disk(cluster, 32 * MIB, b"o" * 8 * MIB)
+    stale_name = list_groups(cluster, "disk")[0]["nodes"][2]
+    cluster.wait_until_healthy()
+    group = wait_for_spares(cluster, "disk")[0]
+    cluster.kill_processes("manager-0", stale_name)  # Without a manager, no node replaces it.
+    client.write_range(b"n" * 8 * MIB)
+    cluster.kill_processes("gateway-0", *group["nodes"], group["spare"])
+    for name in (stale_name, "manager-0"):
+        cluster.start_process(name)
+    cluster.wait_until_joined()
+    path = cluster.directory / "salvaged.raw"
+    report = cluster.query_json("volume", "salvage", "disk", "--output", path, "--allow-inexact")
+
+    image, unit_bytes = path.read_bytes(), report["stripe_size_bytes"]
+    first_offsets = [entry["first_offset"] for entry in report["inexact_groups"]]
+    offsets = [offset for offset in range(0, 8 * MIB, unit_bytes)
+               if image[offset] != ord("n") and offset % (8 * unit_bytes) not in first_offsets
+               and not any(0 <= offset - entry["offset"] < entry["size_bytes"]
+                           for entry in report["damaged_ranges"])]
+    expect_true(not offsets, f"the report omits the stale units at {offsets=}")
