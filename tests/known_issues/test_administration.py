@@ -18,16 +18,6 @@ from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 
-@fails_always
-def test_existing_volume_is_not_reported_as_created(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, gateways=0)
-    cluster.run_command("volume", "create", "db", "--size", MIB)
-
-    reply = cluster.query_json("volume", "create", "db", "--size", MIB, "--if-not-exists")
-    expect_true(not reply["created"], f"{reply=}")
-
-
 @fails_sometimes
 def test_snapshots_succeed_after_a_host_fails_during_a_drain(
         process_cluster: ProcessCluster) -> None:
@@ -133,23 +123,6 @@ def test_rebuilt_nodes_of_a_dead_host_are_removed_after_a_manager_restart(
     time.sleep(8)  # The new leader waits for the reports of all nodes.
 
     expect_success(cluster.run_command("node", "remove", names[0], check=False))
-
-
-@fails_always
-def test_change_with_an_old_revision_outdates_a_delayed_deletion(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, gateways=0)
-    api = ApiClient(cluster.add_api_daemon(), None)
-    cluster.stack.callback(api.channel.close)
-    api.call_method("CreateVolume", request_id="1", name="db", size_bytes=MIB)
-    old_revision = api.read_revision("db")
-    revision = api.change_volume("ResizeVolume", "db", request_id="2", size_bytes=2 * MIB).revision
-
-    if api.get_code("ResizeVolume", request_id="3", name="db", size_bytes=3 * MIB,
-                    expected_revision=old_revision) == "OK":
-        code = api.get_code("DeleteVolume", request_id="4", name="db", expected_revision=revision)
-        expect_true(code == "FAILED_PRECONDITION", f"the outdated DeleteVolume gives {code=}")
 
 
 @fails_sometimes

@@ -15,8 +15,8 @@ from known_issues.backup_steps import (
 from known_issues.expectations import (
     expect_success, expect_true, fails_always, fails_sometimes, poll_until)
 from known_issues.steps import (
-    BLOCK_BYTES, DelayingRelay, corrupt_data, create_volumes, find_manager, list_volume_names,
-    restart_daemon, start_program)
+    BLOCK_BYTES, corrupt_data, create_volumes, find_manager, list_volume_names, restart_daemon,
+    start_program)
 from support.cluster import MIB, TIMEOUT_SECONDS, run_program, wait_until
 from support.process_cluster import ProcessCluster
 
@@ -250,24 +250,6 @@ def test_backup_of_a_restored_volume_is_pruned_by_name(process_cluster: ProcessC
     create_backup(cluster, "db@tuesday")
 
     expect_success(run_backup_command(cluster, "prune", "db@tuesday", check=False))
-
-
-@fails_sometimes
-def test_schedule_takes_no_snapshot_of_an_empty_restore_target(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    start_with_repository(cluster)
-    create_database(cluster)
-    create_backup(cluster, "db@monday")
-    relay = DelayingRelay(cluster.resource_stack, cluster.manager_addresses[0], b"restored", 1.2)
-    cluster.settings["worker-0"]["managers"] = [relay.address]
-    restart_daemon(cluster, "worker-0")
-    cluster.run_command("snapshot", "schedule", "set", "frequent", "--all", "--every", "1s",
-                        "--keep", 1000)
-    run_backup_command(cluster, "restore", "db@monday", "restored", check=False)
-
-    names = [snapshot["name"] for snapshot in cluster.query_json("snapshot", "list", "restored")]
-    expect_true(names[0] == "monday", f"{names[0]} is older than the restored snapshot")
 
 
 @fails_always

@@ -18,7 +18,7 @@ from known_issues.expectations import (
 from known_issues.network_faults import (
     FROM_MARKED_DAEMON, LIMIT_RATE, NODE_PORTS, create_slow_link, mark_daemons, set_packet_rules)
 from known_issues.steps import (
-    BLOCK_BYTES, NEW_BLOCK, OLD_BLOCK, add_relayed_gateway, attach_volume, create_disk,
+    BLOCK_BYTES, OLD_BLOCK, add_relayed_gateway, attach_volume, create_disk,
     create_volumes, get_first_group, start_program, start_relayed_command)
 from support.cluster import (
     BINARY, MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, connect_new_client, run_steadydisk,
@@ -53,30 +53,6 @@ def test_diff_has_a_block_that_was_written_and_then_trimmed(
         return str(cluster.run_command("snapshot", "diff", snapshot, "--from", "full").stdout)
     assert str(MIB) in get_diff("disk@monday")
     expect_true(str(MIB) in get_diff("disk@tuesday"), f"the diff omits offset={MIB}")
-
-
-@fails_sometimes
-def test_delayed_detach_does_not_end_an_attachment_after_a_large_attach(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    names = create_volumes(cluster, 65)
-    cluster.run_command("volume", "attach", *names, "--gateway", "gateway-0")
-    relay = Relay(cluster.resource_stack, cluster.manager_addresses[0])
-    relay.pause_pattern = names[0].encode()
-    detach = start_relayed_command(cluster, relay, "volume", "detach", "--force", names[0])
-    wait_until(lambda: relay.is_paused() or detach.poll() is not None, "the request is in transit")
-    cluster.run_command("volume", "attach", *names, "--gateway", "gateway-0")
-    client = NbdClient(cluster, cluster.query_json("volume", "show", names[0])["nbd_export"])
-    client.write_range(OLD_BLOCK)
-    cluster.kill_processes("manager-0", signal_number=signal.SIGTERM)
-    relay.start_partition()
-    cluster.start_process("manager-0")
-    relay.resume_forwarding()
-    detach.wait(TIMEOUT_SECONDS)
-
-    with expect_replies():
-        client.write_range(NEW_BLOCK)
 
 
 @fails_sometimes

@@ -43,19 +43,6 @@ def expect_saved_block(cluster: ProcessCluster, export: str, gateway: str = "gat
         assert client.read_range(BLOCK_BYTES, 0, STALL_SECONDS) == OLD_BLOCK
 
 
-@fails_always
-def test_snapshot_attach_fails_or_serves_without_the_key_provider(
-        cluster: ProcessCluster, vault: Vault) -> None:
-    create_disk(cluster, MIB, OLD_BLOCK)
-    cluster.run_command("snapshot", "create", "disk@monday")
-    vault.post_request("sys/seal")
-    result = cluster.run_command("volume", "attach", "disk@monday", "--gateway", "gateway-1",
-                                 check=False)
-
-    if result.returncode == 0:
-        expect_saved_block(cluster, "disk@monday", "gateway-1")
-
-
 @fails_sometimes
 def test_volume_without_its_key_does_not_stop_its_consistency_group(
         cluster: ProcessCluster, vault: Vault) -> None:

@@ -1,62 +1,13 @@
-"""Scrubs and rebuilds that never reach a copy, and the report of a salvage."""
+"""A rebuild that never starts, and the report of a salvage."""
 
 import os
-import signal
 import time
 
 from known_issues.expectations import expect_true, fails_sometimes
-from known_issues.steps import corrupt_data, create_disk, get_node
+from known_issues.steps import create_disk, get_node
 from support.cluster import MIB
 from support.process_cluster import ProcessCluster
 from support.spares import list_groups, wait_for_spares
-
-
-def count_corrupt_blocks(cluster: ProcessCluster) -> int:
-    return int(get_node(cluster, "node-0")["statistics"]["corrupt_block_count"])
-
-
-@fails_sometimes
-def test_scrub_reaches_old_copies_while_clones_are_replaced(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, capacity_bytes=96 * MIB, scrub_interval="6s")
-    create_disk(cluster, 32 * MIB, contents := os.urandom(MIB), "archive")
-    create_disk(cluster, 32 * MIB, os.urandom(4 * MIB), "template")
-    cluster.run_command("snapshot", "create", "template@base")
-    for index in range(24):
-        start_time = time.monotonic()
-        cluster.run_command("volume", "create", f"clone-{index}", "--from", "template@base")
-        cluster.run_command("volume", "wait", f"clone-{index}")
-        cluster.run_command("volume", "delete", f"clone-{index - 1}", "--if-exists")
-        if index == 10:  # By now the pass has reached the clones.
-            assert corrupt_data(cluster, "node-0", contents[:64])
-        time.sleep(max(0, start_time + 1 - time.monotonic()))
-
-    expect_true(count_corrupt_blocks(cluster), "the scrub has found nothing in two intervals")
-
-
-@fails_sometimes
-def test_scrub_reaches_new_copies_of_a_node_that_keeps_restarting(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, scrub_interval="10s")
-    images = [os.urandom(2 * MIB) for _ in range(4)]
-    for index, image in enumerate(images):
-        create_disk(cluster, 32 * MIB, image, f"disk-{index}")
-    cluster.wait_until_healthy()
-    time.sleep(2)
-    cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
-    assert sum(corrupt_data(cluster, "node-0", image[offset:offset + 64])
-               for image in images[2:] for offset in range(0, MIB // 2, 64 << 10))
-    corrupt_count = 0
-    for _ in range(8):
-        cluster.start_process("node-0")
-        cluster.wait_until_joined()
-        time.sleep(2)
-        corrupt_count += count_corrupt_blocks(cluster)
-        cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
-
-    expect_true(corrupt_count, "eight runs of the node have found no corrupt block")
 
 
 @fails_sometimes
