@@ -63,6 +63,7 @@ TEST(GoldenTest, Protobuf) {
                                entry.second);
   });
   golden.merge(read_golden_file("protobuf-4.txt"));
+  golden.merge(read_golden_file("protobuf-4.1.txt"));
   expect_equal_examples(golden, actual);
 }
 

@@ -40,10 +40,11 @@ inline void add_message_examples(const google::protobuf::Descriptor& type, Examp
     const std::unique_ptr<google::protobuf::Message> message(
         google::protobuf::MessageFactory::generated_factory()->GetPrototype(&type)->New());
     const std::string value = make_example_value(field);
-    STEADYDISK_CHECK(
-        google::protobuf::TextFormat::ParseFromString(field.name() + ": " + value, message.get()));
+    google::protobuf::TextFormat::Parser parser;
+    parser.AllowPartialMessage(true);  // A map's entry counts as partial without its message value.
+    STEADYDISK_CHECK(parser.ParseFromString(field.name() + ": " + value, message.get()));
     examples[field.full_name()] = fmt::format(
-        "{} {}{} {}", absl::BytesToHexString(message->SerializeAsString()),
+        "{} {}{} {}", absl::BytesToHexString(message->SerializePartialAsString()),
         field.is_repeated() ? "repeated " : "",
         field.message_type() != nullptr ? field.message_type()->name() : field.type_name(), value);
   }
