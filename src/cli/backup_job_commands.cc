@@ -254,6 +254,7 @@ Result<> run_cancel(const CommandContext& context, const JobArguments& arguments
   request.mutable_cancel_jobs()->set_batch_id(arguments.batch_id);
   return context.send_request(request).map([&](const proto::AdminReply& reply) {
     const proto::JobBatch& batch = reply.job_listing().batch();
+    print_warnings(batch);
     if (context.is_json) {
       print_json(convert_to_json(batch));
     } else {

@@ -29,6 +29,9 @@ std::string describe_delay(const proto::JobListing& listing) {
     if (job.failure_count() > 0) {
       return fmt::format("{} is being retried: {}", job.subject(), job.last_error());
     }
+    if (!job.last_error().empty()) {
+      return fmt::format("{}: {}", job.subject(), job.last_error());
+    }
   }
   return "";
 }
@@ -73,7 +76,14 @@ Result<proto::JobBatch> wait_for_batch(const CommandContext& context, uint64_t b
   }
 }
 
+void print_warnings(const proto::JobBatch& batch) {
+  for (const std::string& warning : batch.warnings()) {
+    fmt::print(stderr, "warning: {}\n", warning);
+  }
+}
+
 Result<> print_finished_batch(const CommandContext& context, const proto::JobBatch& batch) {
+  print_warnings(batch);
   const proto::JobTotals& totals = batch.totals();
   if (context.is_json) {
     print_json(convert_to_json(batch));

@@ -10,4 +10,6 @@ Result<proto::JobBatch> wait_for_batch(const CommandContext& context, uint64_t b
 // Fails if one of the batch's jobs has failed.
 Result<> print_finished_batch(const CommandContext& context, const proto::JobBatch& batch);
 
+void print_warnings(const proto::JobBatch& batch);
+
 }  // namespace steadydisk

@@ -74,6 +74,12 @@ std::string format_job_subject(const proto::Job& job) {
                                  : fmt::format("{} and {} more", first, job.volumes_size() - 1);
 }
 
+void add_totals(const proto::JobTotals& addend, proto::JobTotals& sum) {
+  sum.set_backup_count(sum.backup_count() + addend.backup_count());
+  sum.set_data_bytes(sum.data_bytes() + addend.data_bytes());
+  sum.set_refused_object_count(sum.refused_object_count() + addend.refused_object_count());
+}
+
 std::string format_job_error(const Error& error) {
   const bool is_utf8 = google::protobuf::internal::IsStructurallyValidUTF8(error.message);
   return truncate_utf8(is_utf8 ? error.message : absl::CHexEscape(error.message), kMaxErrorBytes);

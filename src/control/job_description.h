@@ -16,6 +16,7 @@ inline constexpr FormatVersion kJobVersion = 4;
 inline constexpr Duration kWorkerHeartbeatInterval = 1s;
 // Each worker runs up to this many queries besides its jobs, so none waits for a transfer.
 inline constexpr size_t kQuerySlotCount = 4;
+inline constexpr int kMaxWarningCount = 10;  // Of an attempt, and of a batch.
 
 // A lineage's name starts with a hash of its volume's name. So one listing finds a volume's
 // backups, and the first two digits split a repository into even shards.
@@ -38,12 +39,18 @@ inline bool is_durable(const proto::Job& job) { return !is_query(job) && !job.ha
 inline bool is_sharded(const proto::BackupSelection& selection) {
   return selection.volume().empty() && selection.id().empty();
 }
+// A lost manifest has no snapshot name, so only such a selection is known to include it.
+inline bool selects_whole_lineages(const proto::BackupSelection& selection) {
+  return selection.snapshot().empty() && selection.id().empty();
+}
 
 // Such as "backup".
 std::string get_job_kind(const proto::Job& job);
 // Such as "db@monday".
 std::string format_selection(const proto::BackupSelection& selection);
 std::string format_job_subject(const proto::Job& job);
+
+void add_totals(const proto::JobTotals& addend, proto::JobTotals& sum);
 
 // Bounds the message, and makes it valid UTF-8.
 std::string format_job_error(const Error& error);

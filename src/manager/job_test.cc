@@ -3,11 +3,13 @@
 #include <map>
 #include <set>
 
+#include "manager/jobs/lineage_tracking.h"
 #include "manager/manager_fixture.h"
 
 namespace steadydisk {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
@@ -33,12 +35,14 @@ class FakeWorker {
   }
 
   SimulatedProcess process;
-  std::map<uint64_t, proto::Job> jobs;  // By attempt id.
+  std::map<uint64_t, proto::Job> jobs;                   // By attempt id.
+  std::map<uint64_t, proto::JobAssignment> assignments;  // It keeps the released ones.
+  bool supports_prune_stages = true;
 
  private:
   void apply_update(const proto::WorkerUpdate& update) {
     for (const proto::JobAssignment& assignment : update.assignments()) {
-      EXPECT_TRUE(assigned_ids_.insert(assignment.attempt_id()).second);
+      EXPECT_TRUE(assignments.emplace(assignment.attempt_id(), assignment).second);
       jobs[assignment.attempt_id()] = assignment.job();
     }
     for (const uint64_t id : update.released_attempt_ids()) {
@@ -51,6 +55,7 @@ class FakeWorker {
     proto::WorkerHeartbeat& heartbeat = *message.mutable_worker_heartbeat();
     heartbeat.set_name(process.get_name());
     heartbeat.set_slot_count(2);
+    heartbeat.set_supports_prune_stages(supports_prune_stages);
     for (const auto& [id, job] : jobs) {
       proto::WorkerHeartbeat::Attempt& attempt = *heartbeat.add_attempts();
       attempt.set_id(id);
@@ -62,7 +67,6 @@ class FakeWorker {
     timer_.start(1s, [this] { send_heartbeat(); });
   }
 
-  std::set<uint64_t> assigned_ids_;
   std::map<uint64_t, proto::JobResult> results_;
   Timer timer_;
   ManagerLink link_;
@@ -102,6 +106,51 @@ class JobTest : public ManagerTest {
     proto::JobResult result;
     result.set_error_code(static_cast<uint32_t>(code));
     return result;
+  }
+  // Returns its job number.
+  uint64_t complete_backup(const std::string& snapshot) {
+    start_backups("snapshots { volume: 'v0' snapshot: '" + snapshot + "' }");
+    const auto [attempt_id, job] = wait_for_attempt();
+    worker_.finish_attempt(attempt_id);
+    world_.run_for(100ms);
+    return job.volumes(0).job_number();
+  }
+  uint64_t start_prune(const std::string& body) {
+    return run_request("start_jobs { repository: 'r' prunes {" + body + "} }")
+        .job_listing()
+        .batch()
+        .id();
+  }
+  proto::JobAssignment wait_for_assignment() {
+    return worker_.assignments[wait_for_attempt().first];
+  }
+  static proto::LineageState get_state(const proto::JobAssignment& assignment) {
+    return assignment.lineages().at(assignment.job().volumes(0).lineage());
+  }
+  void finish_selection(const proto::JobAssignment& assignment, uint64_t job_number,
+                        bool is_truncated = false) {
+    ASSERT_EQ(assignment.prune_stage(), proto::JobAssignment::SELECT);
+    proto::JobResult result;
+    proto::PruneSelection& selection = *result.mutable_prune_selection();
+    (*selection.mutable_lineages())[assignment.job().volumes(0).lineage()].add_numbers(job_number);
+    selection.set_is_truncated(is_truncated);
+    worker_.finish_attempt(assignment.attempt_id(), result);
+  }
+  void finish_removal(const proto::JobAssignment& assignment) {
+    proto::JobResult result;
+    result.mutable_totals()->set_backup_count(get_state(assignment).removed_job_numbers_size());
+    (*result.mutable_pruned_lineages())[assignment.job().volumes(0).lineage()].set_first_job_number(
+        get_state(assignment).first_tracked_job_number());
+    worker_.finish_attempt(assignment.attempt_id(), result);
+    world_.run_for(100ms);
+  }
+  void set_schedule(const std::string& name, int interval_seconds, int backup_keep_count) {
+    ASSERT_EQ(
+        get_failure(fmt::format(
+            "change_schedules {{ set_schedule {{ name: '{}' volumes: 'v0' interval_seconds: {} "
+            "keep_count: 1 repository: 'r' backup_keep_count: {} }} }}",
+            name, interval_seconds, backup_keep_count)),
+        "");
   }
 
   FakeWorker worker_{world_, "worker", addresses_};
@@ -209,19 +258,185 @@ TEST_F(JobTest, TooFewWorkersStarveNoScheduledVolume) {
 }
 
 TEST_F(JobTest, WaitingPruneFollowsARaisedKeepCount) {
-  const auto set_schedule = [&](int keep_count) {
-    return get_failure(fmt::format(
-        "change_schedules {{ set_schedule {{ name: 's' volumes: 'v0' interval_seconds: 60 "
-        "keep_count: 1 repository: 'r' backup_keep_count: {} }} }}",
-        keep_count));
-  };
-  ASSERT_EQ(set_schedule(1), "");
+  set_schedule("s", 60, 1);
   worker_.finish_attempt(wait_for_attempt().first);
   const auto prune = wait_for_attempt();
   EXPECT_EQ(prune.second.prune().keep_count(), 1);
-  ASSERT_EQ(set_schedule(5), "");
+  set_schedule("s", 60, 5);
   worker_.finish_attempt(prune.first, make_failed_result(ErrorCode::kNoSpace));
   EXPECT_EQ(wait_for_attempt().second.prune().keep_count(), 5);
+}
+
+TEST_F(JobTest, RetriedPruneRemovesItsStoredSelectionAndClearsTheBaseFirst) {
+  const uint64_t number = complete_backup("a");
+  const uint64_t batch_id = start_prune("selections { volume: 'v0' snapshot: 'a' }");
+  const proto::JobAssignment selection = wait_for_assignment();
+  EXPECT_GT(get_state(selection).job_number_limit(), number);
+  finish_selection(selection, number);
+  worker_.finish_attempt(wait_for_attempt().first, make_failed_result(ErrorCode::kUnavailable));
+  restart_manager();
+  world_.run_for(5s);
+  const proto::JobAssignment removal = wait_for_assignment();
+  EXPECT_EQ(removal.prune_stage(), proto::JobAssignment::REMOVE);
+  EXPECT_THAT(get_state(removal).removed_job_numbers(), ElementsAre(number));
+  EXPECT_EQ(removal.job().volumes(0).base_job_number(), 0);
+
+  ASSERT_EQ(get_failure(fmt::format("cancel_jobs {{ batch_id: {} }}", batch_id)), "");
+  EXPECT_THAT(get_batch(batch_id).warnings(), ElementsAre(HasSubstr("may still finish")));
+}
+
+TEST_F(JobTest, PruneThatIsCancelledDuringItsSelectionGetsNoRemoval) {
+  const uint64_t number = complete_backup("a");
+  const uint64_t batch_id = start_prune("selections { volume: 'v0' snapshot: 'a' }");
+  const proto::JobAssignment selection = wait_for_assignment();
+  ASSERT_EQ(get_failure(fmt::format("cancel_jobs {{ batch_id: {} }}", batch_id)), "");
+  const size_t assignment_count = worker_.assignments.size();
+  finish_selection(selection, number);
+  world_.run_for(1min);
+  EXPECT_THAT(worker_.assignments, SizeIs(assignment_count));
+  EXPECT_THAT(get_batch(batch_id).warnings(), IsEmpty());
+}
+
+TEST_F(JobTest, TruncatedSelectionIsContinued) {
+  complete_backup("a");
+  const uint64_t batch_id = start_prune("selections { volume: 'v0' } keep_count: 1");
+  for (const bool is_truncated : {true, false}) {
+    finish_selection(wait_for_assignment(), 1, is_truncated);
+    finish_removal(wait_for_assignment());
+  }
+  EXPECT_EQ(get_batch(batch_id).succeeded_count(), 1);
+  EXPECT_EQ(get_batch(batch_id).totals().backup_count(), 2);
+}
+
+TEST_F(JobTest, KeepCountSelectsAgainAfterARiseARestoreOrCorruption) {
+  set_schedule("s", 300, 1);
+  const auto backup = wait_for_attempt();
+  worker_.finish_attempt(backup.first);
+  proto::JobAssignment selection = wait_for_assignment();
+  set_schedule("s", 300, 5);
+  finish_selection(selection, 1);
+  selection = wait_for_assignment();
+  EXPECT_EQ(selection.job().prune().keep_count(), 5);
+
+  run_request(
+      "start_jobs { repository: 'r' restores { restores { target: 'copy' "
+      "job { source { volume: 'v0' snapshot: 'x' } } } } }");
+  world_.run_for(1s);
+  const uint64_t restore_id = worker_.jobs.rbegin()->first;
+  finish_selection(selection, 1);
+  world_.run_for(1s);
+  selection = worker_.assignments.at(worker_.jobs.rbegin()->first);
+  EXPECT_THAT(get_state(selection).restore_sources(), SizeIs(1));
+
+  proto::JobResult result = make_failed_result(ErrorCode::kCorruption);
+  result.add_damaged_backup_ids(backup.second.volumes(0).lineage() + "/2");
+  worker_.finish_attempt(restore_id, result);
+  finish_selection(selection, 1);
+  selection = wait_for_assignment();
+  EXPECT_EQ(selection.prune_stage(), proto::JobAssignment::SELECT);
+  EXPECT_THAT(get_state(selection).corrupt_job_numbers(), ElementsAre(2));
+}
+
+TEST_F(JobTest, PruneExpectsEachBackupUntilATombstoneNamesIt) {
+  const uint64_t first_number = complete_backup("b");
+  const uint64_t second_number = complete_backup("a");
+  start_prune("selections { volume: 'v0' }");
+  proto::JobResult failure = make_failed_result(ErrorCode::kUnavailable);
+  const auto failed = wait_for_attempt();
+  failure.add_damaged_backup_ids(
+      fmt::format("{}/{}", failed.second.volumes(0).lineage(), first_number));
+  worker_.finish_attempt(failed.first, failure);
+  const proto::JobAssignment first = wait_for_assignment();
+  EXPECT_THAT(get_state(first).backup_job_numbers(), ElementsAre(first_number, second_number));
+  EXPECT_EQ(get_state(first).first_tracked_job_number(), first_number - 1);
+  finish_removal(first);
+
+  world_.run_for(1h);
+  restart_manager();
+  start_prune("selections { volume: 'v0' }");
+  const proto::LineageState state = get_state(wait_for_assignment());
+  EXPECT_THAT(state.backup_job_numbers(), IsEmpty());
+  EXPECT_EQ(state.prune_job_number(), first.job().volumes(0).job_number());
+  EXPECT_EQ(state.first_tracked_job_number(), 0);
+}
+
+TEST(LineageTrackingTest, EndsWithACatalogRestoreOrABackupOfAnOlderRelease) {
+  proto::LineageRecord lineage;
+  proto::ClusterRecord cluster;
+  EXPECT_FALSE(is_tracking_current(lineage, cluster));
+  lineage.set_first_tracked_attempt_id(10);
+  EXPECT_TRUE(is_tracking_current(lineage, cluster));
+  cluster.set_next_id_after_merge(11);
+  EXPECT_FALSE(is_tracking_current(lineage, cluster));
+  lineage.mutable_newest_backup()->set_job_number(12);
+  EXPECT_FALSE(is_tracking_current(lineage, {}));
+}
+
+TEST_F(JobTest, PruneWaitsForAWorkerThatSupportsItsStages) {
+  worker_.supports_prune_stages = false;
+  complete_backup("a");
+  const uint64_t batch_id = start_prune("selections { volume: 'v0' }");
+  complete_backup("b");
+  world_.run_for(10s);
+  EXPECT_THAT(worker_.jobs, IsEmpty());
+  EXPECT_THAT(run_request(fmt::format("list_jobs {{ batch_id: {} }}", batch_id))
+                  .job_listing()
+                  .jobs(0)
+                  .last_error(),
+              HasSubstr("upgrade"));
+  FakeWorker other(world_, "other", addresses_);
+  world_.run_for(2s);
+  EXPECT_THAT(other.jobs, SizeIs(1));
+}
+
+TEST_F(JobTest, OversizedJobIsRefused) {
+  complete_backup("a");
+  std::string selections;
+  for (int index = 0; index < 12'000; ++index) {
+    selections += fmt::format("selections {{ volume: 'v0' snapshot: '{:0128}' }}", index);
+  }
+  EXPECT_THAT(get_failure("start_jobs { repository: 'r' prunes {" + selections + "} }"),
+              HasSubstr("the limit is 262144"));
+}
+
+TEST_F(JobTest, FrequentScheduleNeitherPassesNorStarvesARareOne) {
+  set_schedule("frequent", 10, 1);
+  set_schedule("rare", 600, 1);
+  int rare_backup_count = 0;
+  uint64_t previous_epoch = 0;
+  for (int index = 0; index < 100; ++index) {
+    const auto [attempt_id, job] = wait_for_attempt();
+    if (job.has_backup()) {
+      EXPECT_GT(job.volumes(0).snapshot_epoch(), previous_epoch) << job.schedule();
+      previous_epoch = job.volumes(0).snapshot_epoch();
+      rare_backup_count += job.schedule() == "rare" ? 1 : 0;
+    }
+    world_.run_for(20s);
+    worker_.finish_attempt(attempt_id);
+  }
+  EXPECT_GE(rare_backup_count, 3);
+}
+
+TEST_F(JobTest, SkippedScheduledBackupIsReported) {
+  set_schedule("s", 10, 1);
+  world_.run_for(1min);
+  EXPECT_THAT(run_request("list_jobs {}").job_listing().DebugString(),
+              HasSubstr("has skipped the backup of v0@s-"));
+}
+
+TEST_F(JobTest, StandbyPollsLeaveSlotsToABatch) {
+  ASSERT_EQ(get_failure("change_standbys { action: CREATE repository: 'r' max_lag_seconds: 60 "
+                        "volumes: ['s0', 's1', 's2', 's3', 's4', 's5', 's6', 's7'] }"),
+            "");
+  const uint64_t batch_id = start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+  world_.run_for(5s);
+  const uint64_t later_batch_id = start_backups("snapshots { volume: 'v1' snapshot: 'a' }");
+  for (int index = 0; index < 10; ++index) {
+    world_.run_for(5s);
+    worker_.finish_attempt(worker_.jobs.begin()->first);
+  }
+  EXPECT_EQ(get_batch(batch_id).succeeded_count(), 1);
+  EXPECT_EQ(get_batch(later_batch_id).succeeded_count(), 1);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "repository/block_source.h"
@@ -10,7 +11,8 @@
 // Every function blocks, and none writes to the repository.
 namespace steadydisk::repository {
 
-// As Lineage::read_complete_manifest(), and kFailedPrecondition if the group is not committed.
+// As Lineage::read_complete_manifest(), and kFailedPrecondition exactly if the group is not
+// committed.
 Result<Manifest> read_visible_manifest(const Lineage& lineage, const JobId& id);
 
 // Reads fail with kCorruption if an object is missing, truncated, corrupt or foreign, and with
@@ -22,6 +24,7 @@ class BackupReader {
   static Result<BackupReader> open_backup(ObjectStore& store, const JobId& id);
 
   const Manifest& get_manifest() const { return manifest_; }
+  Result<> check_not_deleted() const { return lineage_.check_not_deleted(manifest_); }
 
   // The snapshot's contents within `blocks`. The omitted blocks are zeros.
   std::unique_ptr<BlockSource> read_contents(Interval blocks) const;
@@ -37,9 +40,8 @@ class BackupReader {
 };
 
 // Reads and checks everything that a restore reads. Returns the number of data blocks.
-Result<uint64_t> verify_backup(
-    ObjectStore& store, const JobId& id,
-    RunConsumer on_run = [](const BlockRun&) { return Result<>(); });
+Result<uint64_t> verify_backup(const BackupReader& reader, RunConsumer on_run);
+Result<uint64_t> verify_backup(ObjectStore& store, const JobId& id);
 
 struct UnusableBackup {
   JobId id;
@@ -55,6 +57,7 @@ struct BackupListing {
   std::vector<UnusableBackup> unusable_backups;
 };
 
+Result<BackupListing> list_backups(std::span<const Lineage> lineages);
 // Lists the backups whose formatted id starts with `id_prefix`, which has no digit of a job number.
 // A lineage's backups ascend by job number.
 Result<BackupListing> list_backups(ObjectStore& store, const std::string& id_prefix = "");

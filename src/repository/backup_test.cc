@@ -127,6 +127,15 @@ using LockedBackupTest = StoreFixture;
 INSTANTIATE_TEST_SUITE_P(, LockedBackupTest, testing::Values(StoreKind::kS3WithObjectLock),
                          testing::PrintToStringParamName());
 
+TEST_P(LockedBackupTest, InheritsNoPackBehindADeleteMarker) {
+  const Image image{1, 2, 3};
+  const Manifest base = get_value(write_image(*store_, make_request({"a", 1}, 0, 3), {}, image));
+  ASSERT_TRUE(is_success(store_->delete_object({list_packs(base).at(0).get_key("a")})));
+  EXPECT_TRUE(is_error(write_image(*store_, make_request({"a", 2}, 1, 3), image, image),
+                       ErrorCode::kCorruption, "delete marker"));
+  EXPECT_EQ(get_value(restore_image(*store_, {"a", 1})), image);
+}
+
 TEST_P(LockedBackupTest, SurvivesOverwritesAndDeletions) {
   const uint64_t now = std::time(nullptr);
   const std::vector<Image> images{{}, {1, 2, 3, 4, 5}, {1, 6, 3, 4, 5}, {1, 6, 3, 4, 7}};

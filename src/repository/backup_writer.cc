@@ -38,6 +38,9 @@ Result<std::vector<Layer>> read_base_layers(const Lineage& lineage, const Backup
   if (!base) {
     return tl::unexpected(base.error());
   }
+  if (const Result<> present = lineage.check_not_deleted(*base); !present) {
+    return tl::unexpected(present.error());
+  }
   const SnapshotDescription& base_snapshot = base->header.snapshot;
   const SnapshotDescription& snapshot = request.header.snapshot;
   const std::string base_id = format_job_id(base->header.id);
@@ -84,6 +87,14 @@ class BackupWriter {
         .and_then([&] { return extend_locks(); })
         .and_then([&] { return write_manifest(); })
         .map([&] { return std::move(manifest_); });
+  }
+
+  Result<Manifest> write_copy(Manifest base) {
+    manifest_.header.base_identity = base.header.base_identity;
+    manifest_.layers = std::move(base.layers);
+    return extend_locks().and_then([&] { return write_manifest(); }).map([&] {
+      return std::move(manifest_);
+    });
   }
 
  private:
@@ -220,22 +231,39 @@ Result<> confirm_backup(ObjectStore& store, const BackupRequest& request, const 
   return {};
 }
 
-}  // namespace
+using WriteAction = absl::FunctionRef<Result<Manifest>(const Lineage&, std::span<const Layer>)>;
 
-Result<Manifest> write_backup(ObjectStore& store, const BackupRequest& request,
-                              RunProducer changes) {
+Result<Manifest> write_and_confirm(ObjectStore& store, const BackupRequest& request,
+                                   WriteAction write_objects) {
   Result<Manifest> manifest =
       validate_request(request)
           .and_then([&] { return Lineage::load_for_new_job(store, request.header.id); })
           .and_then([&](const Lineage& lineage) {
             return read_base_layers(lineage, request).and_then([&](const std::vector<Layer>& base) {
-              return BackupWriter(lineage, request).write_objects(base, changes);
+              return write_objects(lineage, base);
             });
           });
   if (!manifest) {
     return manifest;
   }
   return confirm_backup(store, request, *manifest).map([&] { return std::move(*manifest); });
+}
+
+}  // namespace
+
+Result<Manifest> write_backup(ObjectStore& store, const BackupRequest& request,
+                              RunProducer changes) {
+  return write_and_confirm(store, request, [&](const Lineage& lineage, auto base_layers) {
+    return BackupWriter(lineage, request).write_objects(base_layers, changes);
+  });
+}
+
+Result<Manifest> copy_backup(ObjectStore& store, const BackupRequest& request) {
+  return write_and_confirm(store, request, [&](const Lineage& lineage, auto /*base_layers*/) {
+    return lineage.read_complete_manifest(request.base_job_number).and_then([&](Manifest base) {
+      return BackupWriter(lineage, request).write_copy(std::move(base));
+    });
+  });
 }
 
 }  // namespace steadydisk::repository

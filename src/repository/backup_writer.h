@@ -25,4 +25,8 @@ struct BackupRequest {
 Result<Manifest> write_backup(ObjectStore& store, const BackupRequest& request,
                               RunProducer changes);
 
+// As write_backup(), for the snapshot of the base itself. It writes only a manifest, which has the
+// base's layers and base_identity, and extends the locks.
+Result<Manifest> copy_backup(ObjectStore& store, const BackupRequest& request);
+
 }  // namespace steadydisk::repository

@@ -207,6 +207,83 @@ TEST_F(FaultTest, CompletesAPruneThatFailedAtAnyStep) {
       });
 }
 
+TEST_F(FaultTest, PruneLosesNoBackupThatItsSecondListingOmits) {
+  const std::string tombstone = format_object_key({{"a", 4}, ObjectKind::kTombstone});
+  const std::string manifest = format_object_key({{"a", 2}});
+  for (const bool omits_all : {true, false}) {
+    store_ = initial_store_;
+    store_.is_unlisted = [&](const std::string& key) {
+      return store_.objects.contains(tombstone) && (omits_all || key == manifest);
+    };
+    EXPECT_FALSE(prune_backups(4, {1}));
+    store_.is_unlisted = nullptr;
+    EXPECT_EQ(restore_listed_backups(), (std::set<uint64_t>{2, 3}));
+  }
+}
+
+TEST_F(FaultTest, PruneLosesNoKnownBackupWhicheverObjectsAreUnlisted) {
+  ASSERT_TRUE(is_success(prune_backups(4, {1})));
+  ASSERT_TRUE(is_success(write_next_backup(5, 3)));
+  const MemoryStore complete = store_;
+  for (uint32_t mask = 0; mask < 1U << complete.objects.size() && !HasFailure(); ++mask) {
+    SCOPED_TRACE(mask);
+    store_ = complete;
+    store_.is_unlisted = [&](const std::string& key) {
+      const auto object = complete.objects.find(key);
+      return object != complete.objects.end() &&
+             (mask >> std::distance(complete.objects.begin(), object) & 1) != 0;
+    };
+    const auto result = prune_lineage(store_, {"a", 6}, {}, 0, {.expected = {{5}, 4}});
+    EXPECT_TRUE(result || is_error(result, ErrorCode::kUnavailable, "has omitted"));
+    store_.is_unlisted = nullptr;
+    EXPECT_EQ(restore_listed_backups(), (std::set<uint64_t>{2, 3, 5}));
+  }
+}
+
+TEST_F(FaultTest, PruneKeepsWhatAnUntrackedBackupMayNeed) {
+  ASSERT_TRUE(is_success(write_next_backup(7, 0)));
+  store_.is_unlisted = [](const std::string& key) { return key == format_object_key({{"a", 3}}); };
+  const PruneSummary summary =
+      get_value(prune_lineage(store_, {"a", 12}, {1, 2, 7}, 0, {.first_job_number = 6}));
+  EXPECT_EQ(summary.deferred_object_count, 2);
+  EXPECT_FALSE(store_.objects.contains(format_object_key({{"a", 7}, ObjectKind::kPack})));
+  ASSERT_TRUE(is_success(prune_lineage(store_, {"a", 13}, {}, 0, {.first_job_number = 6})));
+  store_.is_unlisted = nullptr;
+  EXPECT_EQ(restore_listed_backups(), std::set<uint64_t>{3});
+  ASSERT_TRUE(is_success(prune_backups(14, {3})));
+  EXPECT_EQ(store_.objects.size(), 2);
+}
+
+TEST_F(FaultTest, LostManifestStopsPrunesUntilOneNamesIt) {
+  ASSERT_TRUE(is_success(prune_backups(4, {})));
+  store_.objects.erase(format_object_key({{"a", 2}}));
+  EXPECT_TRUE(is_error(prune_backups(5, {}), ErrorCode::kCorruption, "prune --id a/2"));
+  EXPECT_TRUE(is_success(prune_backups(6, {2})));
+  EXPECT_EQ(restore_listed_backups(), (std::set<uint64_t>{1, 3}));
+}
+
+TEST_F(FaultTest, ListingNeitherOmitsNorMisjudgesABackupAfterARefusedRequest) {
+  constexpr int kStepCount = 5;  // Two of the listing, and one for each manifest.
+  for (int failing_step = 0; failing_step < kStepCount; ++failing_step) {
+    int step_count = 0;
+    store_.hook = [&]() -> Result<> {
+      return step_count++ == failing_step ? make_error(ErrorCode::kFailedPrecondition, "status=404")
+                                          : Result<>();
+    };
+    EXPECT_FALSE(list_backups(store_)) << failing_step;
+  }
+}
+
+TEST_F(FaultTest, CopyOutlivesItsOriginal) {
+  BackupRequest request = make_request({"a", 4}, 3, 10);
+  request.header.snapshot.identity = "3";
+  const Manifest copy = get_value(copy_backup(store_, request));
+  EXPECT_EQ(copy.header.base_identity, "2");
+  images_[4] = images_[3];
+  ASSERT_TRUE(is_success(prune_backups(5, {1, 2, 3})));
+  EXPECT_EQ(restore_listed_backups(), std::set<uint64_t>{4});
+}
+
 // Prune 5 pauses at any three steps. In each pause a new backup replaces the previous one, so that
 // a listing that spans the pause contains neither. These backups have no changes, and so no packs.
 TEST_F(FaultTest, PausedPruneKeepsThePacksOfBackupsThatItsListingsMiss) {

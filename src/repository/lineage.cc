@@ -42,6 +42,12 @@ Result<> Lineage::read_tombstones() {
     const Result<IntervalSet> jobs =
         read_object(*store_, object.versions.front(), kMaxMarkerBytes)
             .and_then([&](const std::string& bytes) { return decode_tombstone(name, bytes); });
+    if (name.index == kCumulativeTombstoneIndex) {
+      last_prune_number_ = name.job.number;
+      if (jobs && !jobs->empty()) {
+        examined_jobs_.insert({jobs->get_intervals().front().begin, name.job.number});
+      }
+    }
     if (jobs) {
       for (const Interval interval : jobs->get_intervals()) {
         pruned_jobs_.insert(interval);
@@ -127,6 +133,49 @@ std::vector<JobId> Lineage::get_backup_ids() const {
   return ids;
 }
 
+ExpectedJobs Lineage::get_listed_jobs() const {
+  ExpectedJobs jobs{.prune_number = last_prune_number_};
+  for (const JobId& id : get_backup_ids()) {
+    jobs.backup_numbers.push_back(id.number);
+  }
+  return jobs;
+}
+
+IntervalSet Lineage::find_missing_jobs(const ExpectedJobs& expected) const {
+  IntervalSet missing = examined_jobs_;
+  for (const uint64_t number : expected.backup_numbers) {
+    missing.insert({number, number + 1});
+  }
+  if (expected.prune_number > last_prune_number_) {
+    missing.insert({expected.prune_number, expected.prune_number + 1});
+  }
+  IntervalSet accounted = pruned_jobs_;
+  for (const JobId& id : get_backup_ids()) {
+    accounted.insert({id.number, id.number + 1});
+  }
+  missing.erase_all(accounted);
+  return missing;
+}
+
+Result<> Lineage::confirm_pruned(ObjectStore& store, const JobId& id) {
+  const Result<Lineage> lineage = load_lineage(store, id.lineage);
+  if (!lineage) {
+    return tl::unexpected(lineage.error());
+  }
+  if (lineage->pruned_jobs_.contains(id.number)) {
+    return {};
+  }
+  const std::string key = format_object_key({id});
+  const Result<std::string> first_byte = store.get_object({key, ""}, {0, 1});
+  if (first_byte || lineage->objects_.contains(key)) {
+    return make_error(ErrorCode::kUnavailable, "a listing has omitted {}, which exists", key);
+  }
+  if (first_byte.error().code != ErrorCode::kNotFound) {
+    return tl::unexpected(first_byte.error());
+  }
+  return make_error(ErrorCode::kCorruption, "its manifest is missing");
+}
+
 Result<> Lineage::check_not_pruned(uint64_t job_number) const {
   if (pruned_jobs_.contains(job_number)) {
     return make_error(ErrorCode::kNotFound, "backup={} has been pruned",
@@ -170,6 +219,22 @@ Result<Manifest> Lineage::read_complete_manifest(uint64_t job_number) const {
     }
   }
   return manifest;
+}
+
+Result<> Lineage::check_not_deleted(const Manifest& manifest) const {
+  std::vector<std::string> keys{format_object_key({manifest.header.id})};
+  for (const Layer& layer : manifest.layers) {
+    for (const PackReference& pack : layer) {
+      keys.push_back(pack.get_key(name_));
+    }
+  }
+  for (const std::string& key : keys) {
+    if (objects_.at(key).versions.front().has_delete_marker) {
+      return make_error(ErrorCode::kCorruption,
+                        "{} has a delete marker, so a lifecycle rule can remove it", key);
+    }
+  }
+  return {};
 }
 
 const ObjectId& Lineage::get_pack_id(const PackReference& pack) const {

@@ -18,8 +18,16 @@ struct LineageObject {
   std::vector<ObjectInfo> versions;
 };
 
+// Jobs that are known to have succeeded.
+struct ExpectedJobs {
+  std::vector<uint64_t> backup_numbers;
+  uint64_t prune_number = 0;  // Zero for none. A later prune's tombstone may replace its own.
+};
+
 // One listing of a lineage's objects, with the contents of its tombstones. It ignores keys that
 // this library does not create. The store must outlive it.
+//
+// A listing can omit objects, so a backup is gone only if a tombstone says so.
 class Lineage {
  public:
   static Result<Lineage> load_lineage(ObjectStore& store, const std::string& name);
@@ -37,11 +45,23 @@ class Lineage {
   const Result<>& get_tombstone_status() const { return tombstone_status_; }
   // The ascending ids of the jobs that have a manifest and are not pruned.
   std::vector<JobId> get_backup_ids() const;
+  // The jobs that a later listing must account for.
+  ExpectedJobs get_listed_jobs() const;
+  // The jobs that are neither listed nor pruned, among `expected` and the backups that a listed
+  // tombstone has kept.
+  IntervalSet find_missing_jobs(const ExpectedJobs& expected) const;
+  // Loads the lineage again, for a backup that a listing or a read has not found. Succeeds if it
+  // has been pruned. Fails with kUnavailable if its manifest exists, and otherwise with
+  // kCorruption.
+  static Result<> confirm_pruned(ObjectStore& store, const JobId& id);
 
   // Fails with kNotFound if the backup is absent or pruned.
   Result<Manifest> read_manifest(uint64_t job_number) const;
   // Also fails, with kCorruption, unless each of its packs is listed with the expected size.
   Result<Manifest> read_complete_manifest(uint64_t job_number) const;
+  // Fails with kCorruption if an object of `manifest`, which is from read_complete_manifest(), is
+  // behind a delete marker. It is still readable, but a lifecycle rule may delete it at any time.
+  Result<> check_not_deleted(const Manifest& manifest) const;
   // `pack` is from read_complete_manifest().
   const ObjectId& get_pack_id(const PackReference& pack) const;
 
@@ -64,6 +84,8 @@ class Lineage {
   std::string name_;
   std::map<std::string, LineageObject> objects_;
   IntervalSet pruned_jobs_;
+  IntervalSet examined_jobs_;       // The ranges of the cumulative tombstones, with their gaps.
+  uint64_t last_prune_number_ = 0;  // Of the newest cumulative tombstone.
   Result<> tombstone_status_;
 };
 

@@ -42,7 +42,7 @@ class MemoryStore final : public ObjectStore {
     return run_hook()
         .and_then([&] {
           for (const auto& [key, contents] : objects) {
-            if (key.starts_with(prefix)) {
+            if (key.starts_with(prefix) && !(is_unlisted && is_unlisted(key))) {
               listed.push_back({{key, ""}, contents.size()});
             }
           }
@@ -65,6 +65,7 @@ class MemoryStore final : public ObjectStore {
   std::map<std::string, std::string> objects;
   // Runs before each operation, after a write and within a listing. Its error is the operation's.
   std::function<Result<>()> hook;
+  std::function<bool(const std::string& key)> is_unlisted;  // Makes listings omit objects.
   uint64_t written_bytes = 0;
   uint64_t read_count = 0;
 

@@ -2,15 +2,18 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
+#include <iterator>
+
 #include "repository/format/markers.h"
-#include "repository/lineage.h"
 
 namespace steadydisk::repository {
 namespace {
 
 class Pruner {
  public:
-  Pruner(ObjectStore& store, const JobId& job) : store_(store), job_(job) {}
+  Pruner(ObjectStore& store, const JobId& job, const PruneOptions& options)
+      : store_(store), job_(job), options_(options), expected_(options.expected) {}
 
   // This tombstone also fences the older jobs that are still running.
   Result<> remove_backups(const std::vector<uint64_t>& job_numbers, uint64_t now_unix_seconds) {
@@ -18,33 +21,42 @@ class Pruner {
     if (!lineage) {
       return tl::unexpected(lineage.error());
     }
-    IntervalSet removed_jobs;
+    const IntervalSet missing_jobs = lineage->find_missing_jobs(expected_);
+    // The cumulative tombstone omits these numbers, and the older tombstones may be deleted.
+    pruned_jobs_ = lineage->get_pruned_jobs().get_intersection({{0, options_.first_job_number}});
     for (const uint64_t number : job_numbers) {
-      const std::string id = format_job_id({job_.lineage, number});
-      // A corrupt manifest must be removable, and a repeated prune must succeed.
+      // A corrupt or lost manifest must be removable, and a repeated prune must succeed.
       const Result<Manifest> manifest = lineage->read_manifest(number);
       if (!manifest && manifest.error().code != ErrorCode::kCorruption &&
-          !lineage->get_pruned_jobs().contains(number)) {
+          !lineage->get_pruned_jobs().contains(number) && !missing_jobs.contains(number)) {
         return tl::unexpected(manifest.error());
       }
-      if (manifest && manifest->header.retain_until_unix_seconds > now_unix_seconds) {
-        return make_error(ErrorCode::kFailedPrecondition,
-                          "backup={} is locked: retain_until_unix_seconds={}", id,
-                          manifest->header.retain_until_unix_seconds);
+      if (manifest) {
+        if (Result<> unlocked = check_not_locked(manifest->header, now_unix_seconds); !unlocked) {
+          return unlocked;
+        }
+        summary_.group_commit_ids.insert(manifest->header.group_commit_id);
       }
-      removed_jobs.insert({number, number + 1});
+      pruned_jobs_.insert({number, number + 1});
     }
-    return write_tombstone(kRemovalIndex, removed_jobs);
+    summary_.group_commit_ids.erase("");
+    const ExpectedJobs listed = lineage->get_listed_jobs();
+    std::ranges::copy(listed.backup_numbers, std::back_inserter(expected_.backup_numbers));
+    expected_.prune_number = std::max(expected_.prune_number, listed.prune_number);
+    return options_.confirm_removal().and_then(
+        [&] { return write_tombstone(kRemovalTombstoneIndex, pruned_jobs_); });
   }
 
   // The second tombstone covers every older job except the remaining backups. So it hides the late
-  // manifest of an abandoned attempt, and replaces all older tombstones.
+  // manifest of an abandoned attempt, and replaces the older tombstones.
   Result<> mark_garbage() {
-    const Result<Lineage> lineage = Lineage::load_for_running_job(store_, job_);
-    if (!lineage) {
-      return tl::unexpected(lineage.error());
+    const Result<Lineage> lineage = load_after_removal();
+    if (Result<> complete = lineage.and_then(
+            [&](const Lineage& loaded) { return check_listing(loaded, job_, expected_); });
+        !complete) {
+      return complete;
     }
-    pruned_jobs_ = {{0, job_.number}};
+    IntervalSet garbage_jobs = {{options_.first_job_number, job_.number}};
     for (const JobId& id : lineage->get_backup_ids()) {
       const Result<Manifest> manifest = lineage->read_manifest(id.number);
       if (!manifest) {
@@ -52,27 +64,25 @@ class Pruner {
                           "cannot determine the packs of the remaining backup={}: {}",
                           format_job_id(id), manifest.error().message);
       }
-      pruned_jobs_.erase({id.number, id.number + 1});
+      garbage_jobs.erase({id.number, id.number + 1});
       for (const Layer& layer : manifest->layers) {
         for (const PackReference& pack : layer) {
           needed_packs_.emplace(pack.job_number, pack.pack_index);
         }
       }
     }
-    return write_tombstone(kCumulativeIndex, pruned_jobs_);
+    for (const Interval interval : garbage_jobs.get_intervals()) {
+      pruned_jobs_.insert(interval);
+    }
+    return write_tombstone(kCumulativeTombstoneIndex, garbage_jobs);
   }
 
   Result<PruneSummary> delete_garbage() {
     // A listing is not atomic, so that of mark_garbage() may have missed newer jobs. If this one
     // misses them too, a newer prune has deleted tombstones, and among the first this job's.
-    const Result<Lineage> lineage = Lineage::load_for_running_job(store_, job_);
+    const Result<Lineage> lineage = load_after_removal();
     if (!lineage) {
       return tl::unexpected(lineage.error());
-    }
-    const std::string key = format_object_key({job_, ObjectKind::kTombstone, kRemovalIndex});
-    if (!lineage->get_objects().contains(key)) {
-      return make_error(ErrorCode::kFenced, "job={} is superseded: {} has been deleted",
-                        format_job_id(job_), key);
     }
     // Manifests come first, so that none lacks packs if the tombstones are lost.
     for (const auto kind : {ObjectKind::kManifest, ObjectKind::kPack, ObjectKind::kTombstone}) {
@@ -80,17 +90,30 @@ class Pruner {
         if (object.name.kind != kind || !is_garbage(object.name)) {
           continue;
         }
-        if (const Result<> result = delete_versions(object); !result) {
+        if (kind == ObjectKind::kPack && !object.name.is_partial &&
+            object.name.job.number < options_.first_job_number) {
+          ++summary_.deferred_object_count;
+        } else if (const Result<> result = delete_versions(object); !result) {
           return tl::unexpected(result.error());
         }
       }
     }
+    summary_.pruned_jobs = pruned_jobs_;
     return summary_;
   }
 
  private:
-  static constexpr uint32_t kRemovalIndex = 0;
-  static constexpr uint32_t kCumulativeIndex = 1;
+  Result<Lineage> load_after_removal() const {
+    Result<Lineage> lineage = Lineage::load_for_running_job(store_, job_);
+    const std::string key =
+        format_object_key({job_, ObjectKind::kTombstone, kRemovalTombstoneIndex});
+    if (lineage && !lineage->get_objects().contains(key)) {
+      return make_error(ErrorCode::kFenced,
+                        "job={} is superseded, or the listing is incomplete: it lacks {}",
+                        format_job_id(job_), key);
+    }
+    return lineage;
+  }
 
   Result<> write_tombstone(uint32_t index, const IntervalSet& jobs) {
     const ObjectName name{job_, ObjectKind::kTombstone, index};
@@ -98,7 +121,8 @@ class Pruner {
   }
 
   bool is_garbage(const ObjectName& name) const {
-    if (name.is_partial) {
+    if (name.is_partial ||
+        (name.kind == ObjectKind::kTombstone && name.index == kRemovalTombstoneIndex)) {
       return name.job.number < job_.number;
     }
     return pruned_jobs_.contains(name.job.number) &&
@@ -123,6 +147,8 @@ class Pruner {
 
   ObjectStore& store_;
   const JobId& job_;
+  const PruneOptions& options_;
+  ExpectedJobs expected_;  // With the jobs of the first listing.
   IntervalSet pruned_jobs_;
   absl::flat_hash_set<std::pair<uint64_t, uint32_t>> needed_packs_;
   PruneSummary summary_;
@@ -130,10 +156,48 @@ class Pruner {
 
 }  // namespace
 
+Result<> check_listing(const Lineage& lineage, const JobId& job, const ExpectedJobs& expected) {
+  const IntervalSet missing = lineage.find_missing_jobs(expected);
+  if (missing.empty()) {
+    return {};
+  }
+  ObjectStore& store = lineage.get_store();
+  const Result<Lineage> reloaded = Lineage::load_for_running_job(store, job);
+  if (!reloaded) {
+    return tl::unexpected(reloaded.error());
+  }
+  const JobId id{job.lineage, missing.get_intervals().front().begin};
+  const std::string key =
+      format_object_key(id.number == expected.prune_number
+                            ? ObjectName{id, ObjectKind::kTombstone, kCumulativeTombstoneIndex}
+                            : ObjectName{id});
+  const Result<std::string> first_byte = store.get_object({key, ""}, {0, 1});
+  if (first_byte || !reloaded->find_missing_jobs(expected).contains(id.number)) {
+    return make_error(ErrorCode::kUnavailable, "a listing has omitted {}", key);
+  }
+  if (first_byte.error().code != ErrorCode::kNotFound) {
+    return tl::unexpected(first_byte.error());
+  }
+  return make_error(
+      ErrorCode::kCorruption,
+      "{} is missing, so the unused objects are unknown. Check that no worker's mount "
+      "caches listings. If it is lost, run `steadydisk backup prune --id {}`",
+      key, format_job_id(id));
+}
+
+Result<> check_not_locked(const BackupHeader& header, uint64_t now_unix_seconds) {
+  if (header.retain_until_unix_seconds > now_unix_seconds) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "backup={} is locked: retain_until_unix_seconds={}", format_job_id(header.id),
+                      header.retain_until_unix_seconds);
+  }
+  return {};
+}
+
 Result<PruneSummary> prune_lineage(ObjectStore& store, const JobId& job,
                                    const std::vector<uint64_t>& removed_job_numbers,
-                                   uint64_t now_unix_seconds) {
-  Pruner pruner(store, job);
+                                   uint64_t now_unix_seconds, const PruneOptions& options) {
+  Pruner pruner(store, job, options);
   return pruner.remove_backups(removed_job_numbers, now_unix_seconds)
       .and_then([&] { return pruner.mark_garbage(); })
       .and_then([&] { return pruner.delete_garbage(); });

@@ -1,11 +1,22 @@
 #pragma once
 
+#include <functional>
+#include <set>
+#include <string>
 #include <vector>
 
-#include "repository/format/object_name.h"
-#include "repository/objects/object_store.h"
+#include "repository/lineage.h"
 
 namespace steadydisk::repository {
+
+struct PruneOptions {
+  ExpectedJobs expected;
+  // `expected` and the tombstones have every successful backup above this number. The prune assumes
+  // that an unlisted job below it is a backup, and so keeps all packs below it.
+  uint64_t first_job_number = 0;
+  // Called just before the backups are removed. An error stops the prune.
+  std::function<Result<>()> confirm_removal = [] { return Result<>(); };
+};
 
 struct PruneSummary {
   uint64_t deleted_object_count = 0;
@@ -13,17 +24,28 @@ struct PruneSummary {
   // Deletions that an object lock or a permission refused. The next prune repeats them.
   uint64_t refused_object_count = 0;
   std::string first_refusal;
+  // Packs that no listed backup needs, and that are below PruneOptions.first_job_number.
+  uint64_t deferred_object_count = 0;
+  IntervalSet pruned_jobs;                 // Including those of earlier prunes.
+  std::set<std::string> group_commit_ids;  // Of the removed backups.
 };
+
+// Fails if `lineage`, which the prune `job` has listed, has missing jobs: with kUnavailable if the
+// listing was incomplete, and with kCorruption if their objects are lost. Blocks.
+Result<> check_listing(const Lineage& lineage, const JobId& job, const ExpectedJobs& expected);
+
+// Fails if the backup's object lock ends after `now_unix_seconds`.
+Result<> check_not_locked(const BackupHeader& header, uint64_t now_unix_seconds);
 
 // Removes the backups `removed_job_numbers` and every older job without a manifest from the
 // lineage of `job`, and deletes the objects that no remaining backup needs. Blocks.
 //
-// It deletes nothing unless it can read every remaining manifest. After a failure, the named
-// backups are either all visible or all removed, and another prune completes the deletion.
-// It refuses a backup whose object lock ends after `now_unix_seconds`.
+// It deletes nothing unless check_listing() passes, and it can read every remaining manifest. After
+// a failure, the named backups are either all visible or all removed, and another prune completes
+// the deletion. It refuses a locked backup, and accepts the number of a missing job.
 // kFenced means that a newer job has started. journal/repository.md has the safety argument.
 Result<PruneSummary> prune_lineage(ObjectStore& store, const JobId& job,
                                    const std::vector<uint64_t>& removed_job_numbers,
-                                   uint64_t now_unix_seconds);
+                                   uint64_t now_unix_seconds, const PruneOptions& options = {});
 
 }  // namespace steadydisk::repository

@@ -1,5 +1,8 @@
 #include "worker/attempt.h"
 
+#include <spdlog/spdlog.h>
+
+#include "control/job_description.h"
 #include "repository/lineage.h"
 #include "worker/repository_access.h"
 
@@ -27,7 +30,8 @@ Result<> run_kind(Attempt& attempt) {
       return initialize_repository(attempt.store,
                                    attempt.assignment.repository().lock_seconds() == 0
                                        ? 0
-                                       : attempt.start_unix_seconds + kMarkerLockSeconds);
+                                       : attempt.start_unix_seconds + kMarkerLockSeconds)
+          .map([&](bool was_missing) { attempt.result.set_has_created_marker(was_missing); });
     case proto::Job::KIND_NOT_SET:
       break;
   }
@@ -47,11 +51,22 @@ void report_highest_job_numbers(Attempt& attempt) {
 
 }  // namespace
 
+void Attempt::add_warning(const std::string& message) {
+  spdlog::warn("the {} of {}: {}", get_job_kind(get_job()), format_job_subject(get_job()), message);
+  if (result.warnings_size() < kMaxWarningCount) {
+    result.add_warnings(format_job_error({ErrorCode::kIoError, message}));
+  }
+}
+
 Result<> run_job(Attempt& attempt) {
   Result<> result =
       (attempt.get_job().has_initialize() ? Result<>() : check_marker(attempt.store)).and_then([&] {
         return run_kind(attempt);
       });
+  // A file server can replace its export with an empty directory, which has no backup to check.
+  if (result && (attempt.get_job().has_backup() || attempt.get_job().has_verify())) {
+    result = check_marker(attempt.store);
+  }
   if (!result && result.error().code == ErrorCode::kFenced) {
     report_highest_job_numbers(attempt);
   }

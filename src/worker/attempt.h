@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <string>
 
 #include "base/result.h"
 #include "control/jobs.pb.h"
@@ -35,6 +36,12 @@ struct Attempt {
   proto::JobResult result;  // It is reported after a failure too.
 
   const proto::Job& get_job() const { return assignment.job(); }
+  const proto::LineageState& get_lineage_state(const std::string& lineage) const {
+    const auto state = assignment.lineages().find(lineage);
+    return state == assignment.lineages().end() ? proto::LineageState::default_instance()
+                                                : state->second;
+  }
+  void add_warning(const std::string& message);
   void add_backup(uint64_t data_bytes) {
     proto::JobTotals& totals = *result.mutable_totals();
     totals.set_backup_count(totals.backup_count() + 1);
@@ -45,6 +52,9 @@ struct Attempt {
     progress.done_fraction =
         (static_cast<double>(index) + static_cast<double>(offset) / static_cast<double>(size)) /
         static_cast<double>(count);
+    return check_not_cancelled();
+  }
+  Result<> check_not_cancelled() const {
     if (progress.is_cancelled) {
       return make_error(ErrorCode::kFenced, "the manager has ended the attempt");
     }

@@ -26,6 +26,51 @@ Error handle_repository_error(Attempt& attempt, const proto::JobVolume& volume, 
           fmt::format("the base is unusable, so the next attempt is full: {}", error.message)};
 }
 
+repository::BackupRequest make_request(const Attempt& attempt, const proto::JobVolume& volume,
+                                       repository::SnapshotDescription snapshot,
+                                       const std::string& commit_id) {
+  const proto::Job& job = attempt.get_job();
+  const uint64_t lock_seconds = attempt.assignment.repository().lock_seconds();
+  repository::BackupRequest request{
+      .header = {{volume.lineage(), volume.job_number()},
+                 std::move(snapshot),
+                 volume.base_identity(),
+                 commit_id,
+                 lock_seconds == 0 ? 0 : attempt.start_unix_seconds + lock_seconds},
+      .base_job_number = volume.base_identity().empty() ? 0 : volume.base_job_number()};
+  request.lock_margin_seconds = std::min<uint64_t>(request.lock_margin_seconds, lock_seconds);
+  request.header.snapshot.consistency_group = job.backup().consistency_group();
+  request.header.snapshot.schedule = job.schedule();
+  request.header.snapshot.epoch = volume.snapshot_epoch();
+  request.header.snapshot.group_volume_count = job.backup().group_volume_count();
+  return request;
+}
+
+// The base has the job's snapshot. It is the job's result only if no other schedule can prune it,
+// and its lock lasts as long as a new one. Otherwise the job writes a manifest of its own.
+Result<> reuse_base(Attempt& attempt, const proto::JobVolume& volume,
+                    repository::GroupCommit& commit) {
+  const auto base = repository::BackupReader::open_backup(
+      attempt.store, {volume.lineage(), volume.base_job_number()});
+  if (!base) {
+    Error error = base.error();
+    // The backup has been committed, so its commit is lost.
+    error.code = error.code == ErrorCode::kFailedPrecondition ? ErrorCode::kCorruption : error.code;
+    return tl::unexpected(error);
+  }
+  const repository::BackupHeader& header = base->get_manifest().header;
+  const repository::BackupRequest request =
+      make_request(attempt, volume, header.snapshot, commit.id);
+  if ((header.snapshot.schedule.empty() ||
+       header.snapshot.schedule == request.header.snapshot.schedule) &&
+      header.retain_until_unix_seconds >= request.header.retain_until_unix_seconds) {
+    (*attempt.result.mutable_backup_job_numbers())[volume.lineage()] = header.id.number;
+    return base->check_not_deleted();
+  }
+  commit.members.push_back(request.header.id);
+  return repository::copy_backup(attempt.store, request).map([](const repository::Manifest&) {});
+}
+
 Result<> write_snapshot(Attempt& attempt, int volume_index, const std::string& commit_id,
                         backup::SnapshotReader& reader) {
   const proto::Job& job = attempt.get_job();
@@ -35,19 +80,8 @@ Result<> write_snapshot(Attempt& attempt, int volume_index, const std::string& c
     return make_error(ErrorCode::kUnavailable, "snapshot '{}@{}' or its base has been replaced",
                       volume.name(), volume.snapshot());
   }
-  const uint64_t lock_seconds = attempt.assignment.repository().lock_seconds();
-  repository::BackupRequest request{
-      .header = {{volume.lineage(), volume.job_number()},
-                 describe_snapshot(header),
-                 header.base_identity,
-                 commit_id,
-                 lock_seconds == 0 ? 0 : attempt.start_unix_seconds + lock_seconds},
-      .base_job_number = header.is_full() ? 0 : volume.base_job_number()};
-  request.lock_margin_seconds = std::min<uint64_t>(request.lock_margin_seconds, lock_seconds);
-  request.header.snapshot.consistency_group = job.backup().consistency_group();
-  request.header.snapshot.schedule = job.schedule();
-  request.header.snapshot.epoch = volume.snapshot_epoch();
-  request.header.snapshot.group_volume_count = job.backup().group_volume_count();
+  const repository::BackupRequest request =
+      make_request(attempt, volume, describe_snapshot(header), commit_id);
 
   uint64_t data_bytes = 0;
   bool has_source_failed = false;
@@ -73,18 +107,13 @@ Result<> write_snapshot(Attempt& attempt, int volume_index, const std::string& c
 Result<> back_up_volume(Attempt& attempt, const backup::Environment& environment, int volume_index,
                         repository::GroupCommit& commit) {
   const proto::JobVolume& volume = attempt.get_job().volumes(volume_index);
-  const JobId id{volume.lineage(),
-                 is_backed_up(volume) ? volume.base_job_number() : volume.job_number()};
+  const JobId id{volume.lineage(), volume.job_number()};
   (*attempt.result.mutable_backup_job_numbers())[id.lineage] = id.number;
   if (is_backed_up(volume)) {
-    return repository::BackupReader::open_backup(attempt.store, id)
-        .map([&](const repository::BackupReader&) { attempt.add_backup(0); })
-        .map_error([&](Error error) {
-          // The backup has been committed, so its commit is lost.
-          error.code =
-              error.code == ErrorCode::kFailedPrecondition ? ErrorCode::kCorruption : error.code;
-          return handle_repository_error(attempt, volume, error);
-        });
+    return reuse_base(attempt, volume, commit)
+        .map([&] { attempt.add_backup(0); })
+        .map_error(
+            [&](const Error& error) { return handle_repository_error(attempt, volume, error); });
   }
   commit.members.push_back(id);
   return backup::SnapshotReader::open_snapshot(environment, volume.name(), volume.snapshot(),

@@ -30,18 +30,30 @@ bool is_uncommitted(const UnusableBackup& backup) {
   return backup.header && backup.error.code == ErrorCode::kFailedPrecondition;
 }
 
+BackupListing filter_backups(BackupListing listing, const proto::BackupSelection& selection) {
+  std::erase_if(listing.backups,
+                [&](const BackupHeader& header) { return !is_selected(selection, header); });
+  std::erase_if(listing.unusable_backups, [&](const UnusableBackup& backup) {
+    return backup.header ? !is_selected(selection, *backup.header)
+                         : !has_selected_id(selection, backup.id);
+  });
+  return listing;
+}
+
 Result<BackupListing> select_backups(repository::ObjectStore& store,
                                      const proto::BackupSelection& selection, uint32_t shard) {
   return repository::list_backups(store, make_id_prefix(selection, shard))
-      .map([&](BackupListing listing) {
-        std::erase_if(listing.backups,
-                      [&](const BackupHeader& header) { return !is_selected(selection, header); });
-        std::erase_if(listing.unusable_backups, [&](const UnusableBackup& backup) {
-          return backup.header ? !is_selected(selection, *backup.header)
-                               : !has_selected_id(selection, backup.id);
-        });
-        return listing;
-      });
+      .map([&](BackupListing listing) { return filter_backups(std::move(listing), selection); });
+}
+
+std::vector<BackupHeader> list_headers(const BackupListing& listing) {
+  std::vector<BackupHeader> headers = listing.backups;
+  for (const UnusableBackup& backup : listing.unusable_backups) {
+    if (backup.header) {
+      headers.push_back(*backup.header);
+    }
+  }
+  return headers;
 }
 
 void remove_duplicates(std::vector<BackupHeader>& backups) {
@@ -58,15 +70,9 @@ void remove_duplicates(std::vector<BackupHeader>& backups) {
 Result<> check_single_snapshot(const BackupListing& listing,
                                const proto::BackupSelection& selection) {
   std::map<std::string, std::string> ids_by_identity;
-  const auto add_if_selected = [&](const BackupHeader& header) {
+  for (const BackupHeader& header : list_headers(listing)) {
     if (is_selected(selection, header)) {
       ids_by_identity[header.snapshot.identity] = repository::format_job_id(header.id);
-    }
-  };
-  std::ranges::for_each(listing.backups, add_if_selected);
-  for (const UnusableBackup& backup : listing.unusable_backups) {
-    if (backup.header) {
-      add_if_selected(*backup.header);
     }
   }
   if (ids_by_identity.size() <= 1) {

@@ -12,10 +12,16 @@ bool is_selected(const proto::BackupSelection& selection, const repository::Back
 // A member of a group's backup that is still running, or was interrupted.
 bool is_uncommitted(const repository::UnusableBackup& backup);
 
+// Omits the backups that `selection` does not match.
+repository::BackupListing filter_backups(repository::BackupListing listing,
+                                         const proto::BackupSelection& selection);
 // `shard` counts only if is_sharded(selection). An unreadable manifest matches any snapshot.
 Result<repository::BackupListing> select_backups(repository::ObjectStore& store,
                                                  const proto::BackupSelection& selection,
                                                  uint32_t shard = 0);
+
+// Those of the usable backups, and then the intact ones of the others.
+std::vector<repository::BackupHeader> list_headers(const repository::BackupListing& listing);
 
 // A repeated attempt can back a snapshot up twice. This keeps the newest copy in each lineage.
 void remove_duplicates(std::vector<repository::BackupHeader>& backups);

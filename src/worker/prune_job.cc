@@ -1,6 +1,11 @@
+#include <algorithm>
+#include <iterator>
 #include <set>
+#include <span>
 #include <string>
+#include <vector>
 
+#include "control/job_description.h"
 #include "repository/group_commit.h"
 #include "repository/prune.h"
 #include "worker/attempt.h"
@@ -10,46 +15,182 @@
 namespace steadydisk::worker {
 namespace {
 
-// Adds the group commits of the removed backups to `commit_ids`.
-Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume,
-                      std::set<std::string>& commit_ids) {
-  const auto listing = repository::list_backups(attempt.store, volume.lineage() + "/");
-  if (!listing) {
-    return tl::unexpected(listing.error());
+using repository::BackupListing;
+using repository::ExpectedJobs;
+using repository::JobId;
+using repository::Lineage;
+
+// The manager stores the selection in the job's record.
+constexpr int kMaxSelectedBackupCount = 10'000;
+
+ExpectedJobs get_expected_jobs(const Attempt& attempt, const proto::JobVolume& volume) {
+  const proto::LineageState& state = attempt.get_lineage_state(volume.lineage());
+  ExpectedJobs expected{{state.backup_job_numbers().begin(), state.backup_job_numbers().end()},
+                        state.prune_job_number()};
+  if (volume.base_job_number() != 0) {
+    expected.backup_numbers.push_back(volume.base_job_number());
   }
+  return expected;
+}
+
+// An id needs no complete listing, so it can name a job whose objects are lost.
+Result<> add_missing_jobs(const Attempt& attempt, const proto::JobVolume& volume,
+                          const Lineage& lineage, std::set<uint64_t>& numbers) {
+  const ExpectedJobs expected = get_expected_jobs(attempt, volume);
+  const IntervalSet missing = lineage.find_missing_jobs(expected);
+  const proto::PruneJob& prune = attempt.get_job().prune();
+  bool has_only_ids = !prune.has_keep_count() && !prune.removals().empty();
+  for (const proto::BackupSelection& removal : prune.removals()) {
+    has_only_ids = has_only_ids && !removal.id().empty();
+    const auto [name, number] = split_backup_id(removal.id());
+    if (name == volume.lineage() && missing.contains(number)) {
+      numbers.insert(number);
+    }
+  }
+  return has_only_ids ? Result<>()
+                      : repository::check_listing(lineage, {volume.lineage(), volume.job_number()},
+                                                  expected);
+}
+
+Result<> add_listed_backups(Attempt& attempt, const proto::JobVolume& volume,
+                            const BackupListing& listing, std::set<uint64_t>& numbers) {
+  const proto::LineageState& state = attempt.get_lineage_state(volume.lineage());
+  const BackupListing older = omit_newer_backups(listing, state);
   for (const proto::BackupSelection& removal : attempt.get_job().prune().removals()) {
-    if (Result<> unambiguous = check_single_snapshot(*listing, removal); !unambiguous) {
+    if (Result<> unambiguous = check_single_snapshot(older, removal); !unambiguous) {
       return unambiguous;
     }
   }
-  const std::set<uint64_t> numbers =
-      select_removed_backups(attempt.get_job(), volume, *listing, attempt.start_unix_seconds);
-  bool is_base_kept = false;
-  for (const repository::BackupHeader& header : listing->backups) {
-    if (!numbers.contains(header.id.number)) {
-      is_base_kept = is_base_kept || header.id.number == volume.base_job_number();
-    } else if (!header.group_commit_id.empty()) {
-      commit_ids.insert(header.group_commit_id);
+  numbers.merge(select_removed_backups(attempt.get_job(), volume, state, listing,
+                                       attempt.start_unix_seconds));
+  Result<> result;
+  for (const repository::BackupHeader& header : list_headers(listing)) {
+    if (result && numbers.contains(header.id.number)) {
+      result = repository::check_not_locked(header, attempt.start_unix_seconds);
     }
   }
-  if (!is_base_kept && volume.base_job_number() != 0) {
-    attempt.result.add_damaged_backup_ids(
-        repository::format_job_id({volume.lineage(), volume.base_job_number()}));
+  return result;
+}
+
+// Writes nothing. Adds the listed jobs to `listed_jobs`.
+Result<std::set<uint64_t>> select_job_numbers(Attempt& attempt, const proto::JobVolume& volume,
+                                              ExpectedJobs& listed_jobs) {
+  const Result<Lineage> lineage =
+      Lineage::load_for_new_job(attempt.store, {volume.lineage(), volume.job_number()});
+  std::set<uint64_t> numbers;
+  const Result<BackupListing> listing =
+      lineage
+          .and_then([&](const Lineage& loaded) {
+            return add_missing_jobs(attempt, volume, loaded, numbers);
+          })
+          .and_then([&] { return repository::list_backups(std::span(&*lineage, 1)); });
+  if (!listing) {
+    return tl::unexpected(listing.error());
   }
+  listed_jobs = lineage->get_listed_jobs();
+  const JobId base{volume.lineage(), volume.base_job_number()};
+  if (base.number != 0 &&
+      (lineage->get_pruned_jobs().contains(base.number) ||
+       std::ranges::count(listing->unusable_backups, base, &repository::UnusableBackup::id) > 0)) {
+    attempt.result.add_damaged_backup_ids(repository::format_job_id(base));
+  }
+  return add_listed_backups(attempt, volume, *listing, numbers).map([&] { return numbers; });
+}
+
+void report_summary(Attempt& attempt, const proto::JobVolume& volume,
+                    const repository::PruneSummary& summary) {
+  proto::JobTotals& totals = *attempt.result.mutable_totals();
+  totals.set_data_bytes(totals.data_bytes() + summary.deleted_bytes);
+  totals.set_refused_object_count(totals.refused_object_count() + summary.refused_object_count);
+  const proto::LineageState& state = attempt.get_lineage_state(volume.lineage());
+  proto::JobResult::PrunedLineage& pruned =
+      (*attempt.result.mutable_pruned_lineages())[volume.lineage()];
+  pruned.set_first_job_number(state.first_tracked_job_number());
+  for (const uint64_t number : state.corrupt_job_numbers()) {
+    if (summary.pruned_jobs.contains(number)) {
+      pruned.add_pruned_corrupt_job_numbers(number);
+    }
+  }
+  if (summary.deferred_object_count > 0) {
+    attempt.add_warning(fmt::format(
+        "{} unused objects remain, because the catalog may not know every backup yet; prune again "
+        "in an hour",
+        summary.deferred_object_count));
+  }
+}
+
+struct Removal {
+  std::vector<uint64_t> job_numbers;
+  ExpectedJobs listed_jobs;  // Of the selection, if this attempt has made it.
+};
+
+// Adds the group commits of the removed backups to `commit_ids`.
+Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Removal& removal,
+                      std::set<std::string>& commit_ids) {
+  repository::PruneOptions options{
+      get_expected_jobs(attempt, volume),
+      attempt.get_lineage_state(volume.lineage()).first_tracked_job_number(),
+      [&] { return attempt.check_not_cancelled(); }};
+  std::ranges::copy(removal.listed_jobs.backup_numbers,
+                    std::back_inserter(options.expected.backup_numbers));
+  options.expected.prune_number =
+      std::max(options.expected.prune_number, removal.listed_jobs.prune_number);
   return repository::prune_lineage(attempt.store, {volume.lineage(), volume.job_number()},
-                                   {numbers.begin(), numbers.end()}, attempt.start_unix_seconds)
-      .map([&](const repository::PruneSummary& summary) {
+                                   removal.job_numbers, attempt.start_unix_seconds, options)
+      .map([&](repository::PruneSummary summary) {
         proto::JobTotals& totals = *attempt.result.mutable_totals();
-        totals.set_backup_count(totals.backup_count() + numbers.size());
-        totals.set_data_bytes(totals.data_bytes() + summary.deleted_bytes);
-        totals.set_refused_object_count(totals.refused_object_count() +
-                                        summary.refused_object_count);
+        totals.set_backup_count(totals.backup_count() + removal.job_numbers.size());
+        commit_ids.merge(summary.group_commit_ids);
+        report_summary(attempt, volume, summary);
       });
+}
+
+// By volume index.
+Result<std::vector<Removal>> list_removals(Attempt& attempt) {
+  std::vector<Removal> removals;
+  for (const proto::JobVolume& volume : attempt.get_job().volumes()) {
+    Removal& removal = removals.emplace_back();
+    if (attempt.assignment.prune_stage() == proto::JobAssignment::REMOVE) {
+      const auto& stored = attempt.get_lineage_state(volume.lineage()).removed_job_numbers();
+      removal.job_numbers.assign(stored.begin(), stored.end());
+    } else if (const auto selected = select_job_numbers(attempt, volume, removal.listed_jobs)) {
+      removal.job_numbers.assign(selected->begin(), selected->end());
+    } else {
+      return tl::unexpected(selected.error());
+    }
+  }
+  return removals;
+}
+
+// Leaves the selection unset if it is empty.
+void report_selection(Attempt& attempt, const std::vector<Removal>& removals) {
+  int count = 0;
+  for (int index = 0; index < attempt.get_job().volumes_size(); ++index) {
+    for (const uint64_t number : removals[index].job_numbers) {
+      proto::PruneSelection& selection = *attempt.result.mutable_prune_selection();
+      if (count++ == kMaxSelectedBackupCount) {
+        selection.set_is_truncated(true);
+        return;
+      }
+      (*selection.mutable_lineages())[attempt.get_job().volumes(index).lineage()].add_numbers(
+          number);
+    }
+  }
 }
 
 }  // namespace
 
 Result<> run_prune(Attempt& attempt) {
+  const Result<std::vector<Removal>> removals = list_removals(attempt);
+  if (!removals) {
+    return tl::unexpected(removals.error());
+  }
+  if (attempt.assignment.prune_stage() == proto::JobAssignment::SELECT) {
+    report_selection(attempt, *removals);
+  }
+  if (attempt.result.has_prune_selection()) {
+    return {};
+  }
   const auto& volumes = attempt.get_job().volumes();
   std::set<std::string> commit_prefixes;
   if (volumes.empty()) {
@@ -58,7 +199,7 @@ Result<> run_prune(Attempt& attempt) {
   Result<> result;
   for (int index = 0; result && index < volumes.size(); ++index) {
     result = attempt.report_progress(index, volumes.size(), 0, 1).and_then([&] {
-      return prune_volume(attempt, volumes[index], commit_prefixes);
+      return prune_volume(attempt, volumes[index], (*removals)[index], commit_prefixes);
     });
   }
   for (const std::string& prefix : commit_prefixes) {

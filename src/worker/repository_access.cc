@@ -87,12 +87,14 @@ Result<std::unique_ptr<ObjectStore>> open_store(
   return repository::make_directory_store(url.substr(kFileScheme.size()));
 }
 
-Result<> initialize_repository(ObjectStore& store, uint64_t lock_end_unix_seconds) {
+Result<bool> initialize_repository(ObjectStore& store, uint64_t lock_end_unix_seconds) {
   return has_marker(store).and_then([&](bool exists) {
     // A locked marker proves that the bucket has object lock.
-    return exists && lock_end_unix_seconds == 0
-               ? Result<>()
-               : store.put_object(kMarkerKey, kMarkerContents, lock_end_unix_seconds);
+    const Result<> written =
+        exists && lock_end_unix_seconds == 0
+            ? Result<>()
+            : store.put_object(kMarkerKey, kMarkerContents, lock_end_unix_seconds);
+    return written.map([&] { return !exists; });
   });
 }
 

@@ -14,7 +14,8 @@ Result<std::unique_ptr<repository::ObjectStore>> open_store(
     const proto::Repository& repository, const std::filesystem::path& credentials_directory);
 
 // Writes the marker unless it exists, so read-only credentials suffice for an existing repository.
-Result<> initialize_repository(repository::ObjectStore& store, uint64_t lock_end_unix_seconds);
+// Returns true if the marker was missing.
+Result<bool> initialize_repository(repository::ObjectStore& store, uint64_t lock_end_unix_seconds);
 // Fails with kFailedPrecondition without the marker, as at an empty mount point.
 Result<> check_marker(repository::ObjectStore& store);
 

@@ -19,14 +19,39 @@ std::pair<uint64_t, uint64_t> get_age_key(const BackupHeader& header) {
   return {header.snapshot.epoch, header.id.number};
 }
 
+bool is_newer_than_request(const repository::JobId& id, const proto::LineageState& state) {
+  return state.job_number_limit() != 0 && id.number >= state.job_number_limit();
+}
+
+// The corrupt backups, and the increments that may have inherited their damage.
+std::set<uint64_t> list_suspect_backups(const BackupListing& listing,
+                                        const proto::LineageState& state) {
+  std::set<uint64_t> numbers(state.corrupt_job_numbers().begin(),
+                             state.corrupt_job_numbers().end());
+  std::set<std::string> identities;  // Whose latest backup is suspect.
+  for (const BackupHeader& header : listing.backups) {
+    if (numbers.contains(header.id.number) || identities.contains(header.base_identity)) {
+      numbers.insert(header.id.number);
+      identities.insert(header.snapshot.identity);
+    } else {
+      identities.erase(header.snapshot.identity);
+    }
+  }
+  return numbers;
+}
+
 // Only usable backups count as kept. An unusable one expires when it is older than all of those.
 std::vector<BackupHeader> list_expired_backups(const proto::Job& job,
+                                               const proto::LineageState& state,
                                                const BackupListing& listing) {
   const auto is_foreign = [&](const BackupHeader& header) {
     return !job.schedule().empty() && header.snapshot.schedule != job.schedule();
   };
   std::vector<BackupHeader> kept = listing.backups;
-  std::erase_if(kept, is_foreign);
+  const std::set<uint64_t> suspect_numbers = list_suspect_backups(listing, state);
+  std::erase_if(kept, [&](const BackupHeader& header) {
+    return is_foreign(header) || suspect_numbers.contains(header.id.number);
+  });
   remove_duplicates(kept);
   if (!job.prune().has_keep_count() || kept.size() < job.prune().keep_count()) {
     return {};
@@ -34,12 +59,7 @@ std::vector<BackupHeader> list_expired_backups(const proto::Job& job,
   std::ranges::sort(kept, std::greater(), get_age_key);
   kept.resize(job.prune().keep_count());
 
-  std::vector<BackupHeader> expired = listing.backups;
-  for (const UnusableBackup& backup : listing.unusable_backups) {
-    if (backup.header) {
-      expired.push_back(*backup.header);
-    }
-  }
+  std::vector<BackupHeader> expired = list_headers(listing);
   std::erase_if(expired, [&](const BackupHeader& header) {
     return is_foreign(header) || (!kept.empty() && get_age_key(header) >= get_age_key(kept.back()));
   });
@@ -48,22 +68,34 @@ std::vector<BackupHeader> list_expired_backups(const proto::Job& job,
 
 }  // namespace
 
+BackupListing omit_newer_backups(BackupListing listing, const proto::LineageState& state) {
+  const auto is_newer = [&](const auto& backup) { return is_newer_than_request(backup.id, state); };
+  std::erase_if(listing.backups, is_newer);
+  std::erase_if(listing.unusable_backups, is_newer);
+  return listing;
+}
+
 std::set<uint64_t> select_removed_backups(const proto::Job& job, const proto::JobVolume& volume,
+                                          const proto::LineageState& state,
                                           const BackupListing& listing, uint64_t now_unix_seconds) {
   std::set<uint64_t> numbers;
-  for (const BackupHeader& header : list_expired_backups(job, listing)) {
-    if (header.retain_until_unix_seconds <= now_unix_seconds &&
+  for (const BackupHeader& header : list_expired_backups(job, state, listing)) {
+    const bool is_restore_source = std::ranges::any_of(
+        state.restore_sources(), [&](const auto& source) { return is_selected(source, header); });
+    if (header.retain_until_unix_seconds <= now_unix_seconds && !is_restore_source &&
+        !is_newer_than_request(header.id, state) &&
         (header.id.number != volume.base_job_number() || job.prune().keep_count() == 0)) {
       numbers.insert(header.id.number);
     }
   }
+  const BackupListing older = omit_newer_backups(listing, state);
   for (const proto::BackupSelection& removal : job.prune().removals()) {
-    for (const BackupHeader& header : listing.backups) {
+    for (const BackupHeader& header : older.backups) {
       if (is_selected(removal, header)) {
         numbers.insert(header.id.number);
       }
     }
-    for (const UnusableBackup& backup : listing.unusable_backups) {
+    for (const UnusableBackup& backup : older.unusable_backups) {
       if (backup.header ? is_selected(removal, *backup.header)
                         : removal.id() == repository::format_job_id(backup.id)) {
         numbers.insert(backup.id.number);

@@ -22,11 +22,12 @@ class RetentionTest : public testing::Test {
  protected:
   std::set<uint64_t> select_removals(uint32_t keep_count) {
     job_.mutable_prune()->set_keep_count(keep_count);
-    return select_removed_backups(job_, volume_, listing_, kNowUnixSeconds);
+    return select_removed_backups(job_, volume_, state_, listing_, kNowUnixSeconds);
   }
 
   proto::Job job_;
   proto::JobVolume volume_;
+  proto::LineageState state_;
   repository::BackupListing listing_{{make_header(1, 10), make_header(2, 30), make_header(3, 20)}};
 };
 
@@ -47,6 +48,22 @@ TEST_F(RetentionTest, SparesTheBaseLockedBackupsAndUnreadableManifests) {
   listing_.unusable_backups = {{{"l", 4}, {ErrorCode::kUnsupportedVersion, ""}}};
   EXPECT_THAT(select_removals(1), IsEmpty());
   EXPECT_THAT(select_removals(0), ElementsAre(2, 3));
+}
+
+TEST_F(RetentionTest, CorruptBackupsAndTheirIncrementsDisplaceNone) {
+  listing_.backups = {make_header(1, 10), make_header(2, 20), make_header(3, 30)};
+  listing_.backups[2].base_identity = "20";
+  state_.add_corrupt_job_numbers(2);
+  EXPECT_THAT(select_removals(1), IsEmpty());
+  listing_.backups.push_back(make_header(4, 40));
+  EXPECT_THAT(select_removals(1), ElementsAre(1, 2, 3));
+}
+
+TEST_F(RetentionTest, SparesTheSourcesOfRestoresAndBackupsThatFollowTheRequest) {
+  state_.add_restore_sources()->set_snapshot("10");
+  state_.set_job_number_limit(3);
+  job_.mutable_prune()->add_removals()->set_snapshot("20");
+  EXPECT_THAT(select_removals(0), ElementsAre(2));
 }
 
 TEST_F(RetentionTest, ScheduleCountsAndRemovesOnlyItsOwnBackups) {

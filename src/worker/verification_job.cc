@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <optional>
 #include <set>
 #include <string>
@@ -20,7 +21,15 @@ Result<> read_backup(Attempt& attempt, const repository::BackupHeader& header, s
   const auto report_run = [&](const repository::BlockRun& run) {
     return attempt.report_progress(index, count, run.blocks.end, block_count);
   };
-  return repository::verify_backup(attempt.store, header.id, report_run)
+  return repository::BackupReader::open_backup(attempt.store, header.id)
+      .and_then([&](const repository::BackupReader& reader) {
+        if (const Result<> present = reader.check_not_deleted(); !present) {
+          attempt.add_warning(fmt::format("backup {} is at risk: {}",
+                                          repository::format_job_id(header.id),
+                                          present.error().message));
+        }
+        return repository::verify_backup(reader, report_run);
+      })
       .map([&](uint64_t data_block_count) { attempt.add_backup(data_block_count * kBlockSize); });
 }
 
@@ -44,15 +53,63 @@ Result<> check_keys(Attempt& attempt, const std::vector<repository::BackupHeader
   });
 }
 
+// The ids of the selected backups that are known to have succeeded.
+std::set<std::string> list_succeeded_ids(const Attempt& attempt) {
+  const proto::VerifyJob& job = attempt.get_job().verify();
+  std::set<std::string> ids(job.expected_ids().begin(), job.expected_ids().end());
+  for (const auto& [name, state] : attempt.assignment.lineages()) {
+    for (const uint64_t number : state.backup_job_numbers()) {
+      ids.insert(repository::format_job_id({name, number}));
+    }
+  }
+  return ids;
+}
+
+// Adds the backups that a tombstone has kept, and that are not listed.
+void add_unlisted_ids(const std::vector<repository::Lineage>& lineages,
+                      std::set<std::string>& ids) {
+  constexpr uint64_t kMaxRunLength = 1000;  // The repository is untrusted.
+  for (const repository::Lineage& lineage : lineages) {
+    const IntervalSet missing = lineage.find_missing_jobs({});
+    for (const auto [begin, end] : missing.get_intervals()) {
+      for (uint64_t number = begin; number < end && number - begin < kMaxRunLength; ++number) {
+        ids.insert(repository::format_job_id({lineage.get_name(), number}));
+      }
+    }
+  }
+}
+
+// Tells a lost commit from that of a running or interrupted job, as far as that is possible.
+// Only a successful backup becomes a base.
+bool is_commit_lost(const repository::BackupHeader& header,
+                    const repository::BackupListing& listing) {
+  return std::ranges::any_of(listing.backups, [&](const repository::BackupHeader& other) {
+    return other.id.lineage == header.id.lineage && other.id.number > header.id.number &&
+           other.base_identity == header.snapshot.identity;
+  });
+}
+
+bool has_usable_copy(const repository::BackupHeader& header,
+                     const repository::BackupListing& listing) {
+  return std::ranges::any_of(listing.backups, [&](const repository::BackupHeader& other) {
+    return other.id.lineage == header.id.lineage &&
+           other.snapshot.identity == header.snapshot.identity;
+  });
+}
+
 }  // namespace
 
 // It continues after damage, so that the manager learns of each base that it must not use.
 Result<> run_verification(Attempt& attempt) {
   const proto::VerifyJob& job = attempt.get_job().verify();
-  auto listing = select_backups(attempt.store, job.selection(), job.shard());
-  if (!listing) {
-    return tl::unexpected(listing.error());
+  const auto lineages = repository::Lineage::load_lineages(
+      attempt.store, make_id_prefix(job.selection(), job.shard()));
+  const auto all_backups =
+      lineages.and_then([](const auto& loaded) { return repository::list_backups(loaded); });
+  if (!all_backups) {
+    return tl::unexpected(all_backups.error());
   }
+  repository::BackupListing listing = filter_backups(*all_backups, job.selection());
   std::optional<Error> first_error;
   const auto record_damage = [&](const repository::JobId& backup_id, const Error& error) {
     const std::string id = repository::format_job_id(backup_id);
@@ -61,32 +118,52 @@ Result<> run_verification(Attempt& attempt) {
     attempt.result.add_damaged_backup_ids(id);
     first_error = first_error.value_or(damage);
   };
-  std::set<std::string> missing_ids(job.expected_ids().begin(), job.expected_ids().end());
-  for (const repository::BackupHeader& header : listing->backups) {
+  // Only a tombstone excuses a backup that is not found.
+  const auto handle_absence = [&](const repository::JobId& id) -> Result<> {
+    Result<> pruned = repository::Lineage::confirm_pruned(attempt.store, id);
+    if (pruned || pruned.error().code != ErrorCode::kCorruption) {
+      return pruned;
+    }
+    record_damage(id, pruned.error());
+    return {};
+  };
+  std::set<std::string> missing_ids = list_succeeded_ids(attempt);
+  if (selects_whole_lineages(job.selection())) {
+    add_unlisted_ids(*lineages, missing_ids);
+  }
+  for (const repository::BackupHeader& header : all_backups->backups) {
     missing_ids.erase(repository::format_job_id(header.id));
   }
-  for (const repository::UnusableBackup& backup : listing->unusable_backups) {
-    if (missing_ids.erase(repository::format_job_id(backup.id)) > 0 || !is_uncommitted(backup)) {
+  for (const repository::UnusableBackup& backup : listing.unusable_backups) {
+    const std::string id = repository::format_job_id(backup.id);
+    if (missing_ids.erase(id) > 0 || !is_uncommitted(backup) || !backup.header) {
       record_damage(backup.id, backup.error);
+    } else if (has_usable_copy(*backup.header, *all_backups)) {
+      continue;
+    } else if (is_commit_lost(*backup.header, *all_backups)) {
+      record_damage(backup.id, backup.error);
+    } else {
+      attempt.add_warning(fmt::format(
+          "'{}@{}' cannot be restored, because its job has not finished or an object is lost: {}",
+          backup.header->snapshot.volume, backup.header->snapshot.name, backup.error.message));
     }
   }
   for (const std::string& id : missing_ids) {
     const auto [name, number] = split_backup_id(id);
-    const auto lineage = repository::Lineage::load_lineage(attempt.store, name);
-    if (!lineage) {
-      return tl::unexpected(lineage.error());
-    }
-    if (!lineage->get_pruned_jobs().contains(number)) {
-      record_damage({name, number}, {ErrorCode::kCorruption, "its manifest is missing"});
+    if (Result<> handled = handle_absence({name, number}); !handled) {
+      return handled;
     }
   }
-  remove_duplicates(listing->backups);
-  for (size_t index = 0; index < listing->backups.size(); ++index) {
-    const repository::BackupHeader& header = listing->backups[index];
-    Result<> verified = read_backup(attempt, header, index, listing->backups.size());
+  remove_duplicates(listing.backups);
+  for (size_t index = 0; index < listing.backups.size(); ++index) {
+    const repository::BackupHeader& header = listing.backups[index];
+    Result<> verified = read_backup(attempt, header, index, listing.backups.size());
+    if (!verified && verified.error().code == ErrorCode::kNotFound) {
+      verified = handle_absence(header.id);
+    }
     if (!verified && verified.error().code == ErrorCode::kCorruption) {
       record_damage(header.id, verified.error());
-    } else if (!verified && verified.error().code != ErrorCode::kNotFound) {  // Not just pruned.
+    } else if (!verified) {
       return verified;
     }
   }
@@ -95,9 +172,9 @@ Result<> run_verification(Attempt& attempt) {
                       attempt.result.damaged_backup_ids_size());
   }
   if (attempt.result.totals().backup_count() == 0 && !is_sharded(job.selection())) {
-    return tl::unexpected(explain_empty_listing(*listing, job.selection()));
+    return tl::unexpected(explain_empty_listing(listing, job.selection()));
   }
-  return check_keys(attempt, listing->backups).map_error([&](Error error) {
+  return check_keys(attempt, listing.backups).map_error([&](Error error) {
     attempt.result.clear_totals();
     return error;
   });

@@ -116,6 +116,7 @@ void Worker::send_heartbeat() {
   proto::ToManager message;
   proto::WorkerHeartbeat& heartbeat = *message.mutable_worker_heartbeat();
   heartbeat.set_name(options_.name);
+  heartbeat.set_supports_prune_stages(true);
   uint64_t cancelled_count = 0;
   for (const auto& [id, entry] : attempts_) {
     if (entry.progress.is_cancelled) {

@@ -367,6 +367,32 @@ def test_schedule_keeps_its_base_through_an_outage_and_prunes_only_its_own_backu
     repository.assert_restores(snapshots[-1], bytes(repository.image))
 
 
+def test_manual_backup_of_a_scheduled_snapshot_outlives_the_schedules_own(
+        repository: Repository) -> None:
+    cluster, name = repository.cluster, repository.name
+
+    def set_schedule() -> None:
+        cluster.run_command("snapshot", "schedule", "set", name, "--volume", name, "--every",
+                            "1s", "--keep", 99, "--repository", name, "--keep-backups", 1)
+
+    repository.write_range(0, MIB)
+    set_schedule()
+    try:
+        wait_until(repository.list_snapshots, "a scheduled backup exists")
+        cluster.run_command("snapshot", "schedule", "delete", name)
+        wait_until(lambda: not cluster.query_json("backup", "jobs"), "the jobs have ended")
+        snapshot = repository.get_newest_backup()["snapshot"]
+        assert repository.create_backup(snapshot) == 0
+        set_schedule()
+        wait_until(lambda: repository.list_snapshots()[-1] != snapshot, "a later backup exists")
+        later_snapshot = repository.list_snapshots()[-1]
+        wait_until(lambda: later_snapshot not in repository.list_snapshots(), "it is pruned")
+    finally:
+        cluster.run_command("snapshot", "schedule", "delete", name, check=False)
+    wait_until(lambda: not cluster.query_json("backup", "jobs"), "the jobs have ended")
+    repository.assert_restores(snapshot, bytes(repository.image))
+
+
 def test_consistency_group_is_visible_and_restored_as_one_cut(repository, shared_cluster):
     cluster, group = repository.cluster, repository.name
     volumes = [f"{group}-data", f"{group}-log"]

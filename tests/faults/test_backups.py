@@ -154,6 +154,20 @@ def test_backups_through_faults_restore_the_recorded_history_at_another_site(
 
 
 @pytest.mark.parametrize("server", ["minio"], indirect=True)
+def test_repeated_backup_gets_the_new_lock(server: S3Server, make_cluster: Any) -> None:
+    cluster = make_cluster()
+    cluster.start_cluster()
+    cluster.create_attached_volume("disk", MIB)
+    cluster.write_export("disk", b"a" * MIB)
+    cluster.run_command("snapshot", "create", "disk@a")
+    for options in ([], ["--lock", "1h"]):
+        server.add_repository(cluster, "s3", *options)
+        cluster.run_command("backup", "wait", start_jobs(cluster, "create", "disk@a"))
+    result = cluster.run_command("backup", "prune", "disk@a", "--repository", "s3", check=False)
+    assert result.returncode == 1 and "is locked" in result.stderr
+
+
+@pytest.mark.parametrize("server", ["minio"], indirect=True)
 def test_prune_beside_a_transfer_and_an_unreachable_server(server, make_cluster):
     cluster = make_cluster()
     cluster.start_cluster()

@@ -1,6 +1,7 @@
 #include "manager/jobs/job_dispatcher.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "control/job_description.h"
 #include "manager/jobs/job_rules.h"
@@ -12,6 +13,7 @@ constexpr Duration kAttemptTimeout = 15 * kWorkerHeartbeatInterval;
 // A running worker has reconnected by then, and a killed one's jobs should not wait longer.
 constexpr Duration kReconnectTimeout = 3 * kWorkerHeartbeatInterval;
 constexpr Duration kStepInterval = 100ms;
+constexpr Duration kDeferralDelay = 200ms;
 
 }  // namespace
 
@@ -24,7 +26,7 @@ void JobDispatcher::load_records(const CatalogContents& contents) {
 
 void JobDispatcher::handle_heartbeat(ConnectionId id, const proto::WorkerHeartbeat& heartbeat) {
   const Instant now = context_.leader.get_time();
-  workers_[id] = {heartbeat.name(), heartbeat.slot_count(), now};
+  workers_[id] = {heartbeat.name(), heartbeat.slot_count(), now, heartbeat.supports_prune_stages()};
   proto::FromManager reply;
   for (const proto::WorkerHeartbeat::Attempt& attempt : heartbeat.attempts()) {
     JobEntry* entry = context_.queue.find_attempt(attempt.id());
@@ -111,6 +113,12 @@ void JobDispatcher::expire_attempts() {
   }
 }
 
+std::string JobDispatcher::find_missing_support(const Worker& worker, const proto::Job& job) {
+  return job.has_prune() && !worker.supports_prune_stages
+             ? "a prune needs a worker that is newer than release 0.3.0; upgrade one"
+             : "";
+}
+
 void JobDispatcher::dispatch_jobs(bool selects_queries) {
   const auto count_free_slots = [&](const auto& item) -> size_t {
     const Worker& worker = item.second;
@@ -122,26 +130,34 @@ void JobDispatcher::dispatch_jobs(bool selects_queries) {
   };
   while (!workers_.empty() &&
          context_.leader.state.get_writer().get_backlog() < CatalogWriter::kMaxRoutineBacklog) {
-    auto& idlest = *std::ranges::max_element(workers_, {}, count_free_slots);
-    JobEntry* entry =
-        count_free_slots(idlest) > 0 ? context_.queue.take_ready_job(selects_queries) : nullptr;
+    JobEntry* entry = std::ranges::any_of(workers_, count_free_slots)
+                          ? context_.queue.take_ready_job(selects_queries)
+                          : nullptr;
     if (entry == nullptr) {
       return;
     }
-    if (assign_job(*entry, idlest.first, idlest.second)) {
-      ++(selects_queries ? idlest.second.query_count : idlest.second.job_count);
+    const auto rank_worker = [&](const auto& item) {
+      return std::tuple(find_missing_support(item.second, entry->record.job()).empty(),
+                        count_free_slots(item));
+    };
+    auto& selected = *std::ranges::max_element(workers_, {}, rank_worker);
+    entry->wait_reason = find_missing_support(selected.second, entry->record.job());
+    if (!entry->wait_reason.empty() || count_free_slots(selected) == 0) {
+      context_.queue.defer_job(*entry, kDeferralDelay);
+    } else if (assign_job(*entry, selected.first, selected.second)) {
+      ++(selects_queries ? selected.second.query_count : selected.second.job_count);
     }
   }
 }
 
 bool JobDispatcher::assign_job(JobEntry& entry, ConnectionId id, const Worker& worker) {
-  proto::Job& job = *entry.record.mutable_job();
+  const proto::Job& job = entry.record.job();
   proto::FromManager message;
   proto::JobAssignment& assignment = *message.mutable_worker_update()->add_assignments();
   assignment.set_attempt_id(context_.queue.allocate_id(job));
   if (job.has_initialize()) {
     *assignment.mutable_repository() = job.initialize().repository();
-  } else if (const Result<> prepared = prepare_attempt(context_, job, assignment.attempt_id())) {
+  } else if (const Result<> prepared = prepare_attempt(context_, entry.record, assignment)) {
     *assignment.mutable_repository() =
         context_.repositories.get_entries().at(job.repository()).record;
   } else {

@@ -30,10 +30,14 @@ class JobDispatcher {
     std::string name;
     size_t slot_count = 0;
     Instant heartbeat_time;
+    bool supports_prune_stages = false;
     // Recounted for each dispatch.
     size_t job_count = 0;
     size_t query_count = 0;
   };
+
+  // Why `worker` cannot run `job`, or empty.
+  static std::string find_missing_support(const Worker& worker, const proto::Job& job);
 
   void run_step();
   void expire_attempts();

@@ -11,6 +11,14 @@ namespace {
 
 constexpr int kMaxListedJobCount = 1000;
 
+// Empty if there is none.
+const std::string& get_problem(const JobEntry& entry) {
+  if (!entry.wait_reason.empty()) {
+    return entry.wait_reason;
+  }
+  return entry.record.failure_count() > 0 ? entry.record.last_error() : entry.warning;
+}
+
 proto::JobInfo make_job_info(const JobEntry& entry) {
   const proto::JobRecord& record = entry.record;
   proto::JobInfo info;
@@ -22,7 +30,7 @@ proto::JobInfo make_job_info(const JobEntry& entry) {
   info.set_worker(record.worker());
   info.set_done_fraction(entry.done_fraction);
   info.set_failure_count(record.failure_count());
-  info.set_last_error(record.last_error());
+  info.set_last_error(get_problem(entry));
   return info;
 }
 
@@ -86,14 +94,13 @@ proto::BackupStatus make_backup_status(const JobContext& context,
   }
   status.set_unfinished_job_count(context.queue.get_jobs().size());
   for (const auto& [id, entry] : context.queue.get_jobs()) {
-    if (entry.record.failure_count() == 0) {
-      continue;
-    }
-    status.set_failing_job_count(status.failing_job_count() + 1);
-    if (status.last_error().empty()) {
+    const bool is_failing = entry.record.failure_count() > 0 || !entry.wait_reason.empty();
+    const bool is_first_failure = is_failing && status.failing_job_count() == 0;
+    if (is_first_failure || (status.last_error().empty() && !entry.warning.empty())) {
       status.set_last_error(
-          fmt::format("{}: {}", format_job_subject(entry.record.job()), entry.record.last_error()));
+          fmt::format("{}: {}", format_job_subject(entry.record.job()), get_problem(entry)));
     }
+    status.set_failing_job_count(status.failing_job_count() + (is_failing ? 1 : 0));
   }
   return status;
 }

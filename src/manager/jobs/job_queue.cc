@@ -33,11 +33,12 @@ void add_result(const proto::Job& job, const proto::JobResult& result, proto::Jo
       batch.set_first_error_code(result.error_code());
     }
   }
-  proto::JobTotals& totals = *batch.mutable_totals();
-  totals.set_backup_count(totals.backup_count() + result.totals().backup_count());
-  totals.set_data_bytes(totals.data_bytes() + result.totals().data_bytes());
-  totals.set_refused_object_count(totals.refused_object_count() +
-                                  result.totals().refused_object_count());
+  for (const std::string& warning : result.warnings()) {
+    if (batch.warnings_size() < kMaxWarningCount) {
+      batch.add_warnings(fmt::format("{}: {}", format_job_subject(job), warning));
+    }
+  }
+  add_totals(result.totals(), *batch.mutable_totals());
 }
 
 }  // namespace
@@ -129,6 +130,9 @@ JobEntry& JobQueue::insert_job(proto::JobRecord record) {
   for (const proto::JobVolume& volume : entry.record.job().volumes()) {
     jobs_by_volume_[{volume.lineage_volume_id(), id}] = &entry;
   }
+  if (entry.record.job().has_restore()) {
+    restore_ids_.emplace(entry.record.job().restore().source().volume(), id);
+  }
   if (entry.record.attempt_id() != 0) {
     acquire_locks(entry);
   } else {
@@ -143,10 +147,23 @@ void JobQueue::save_job(const JobEntry& entry) {
   }
 }
 
+JobQueue::JobClass JobQueue::get_job_class(const proto::Job& job) {
+  if (is_query(job)) {
+    return kQuery;
+  }
+  return job.has_standby() ? kStandby : kDurable;
+}
+
+JobQueue::ReadyKey JobQueue::make_ready_key(const proto::JobRecord& record) {
+  const proto::Job& job = record.job();
+  // A prune keeps its lineages from its selection to its removal, unless an attempt fails.
+  return {record.has_prune_selection() ? 0 : record.deadline_unix_seconds(),
+          job.volumes().empty() ? 0 : job.volumes(0).snapshot_epoch(), record.id()};
+}
+
 void JobQueue::mark_ready(uint64_t job_id) {
   if (const JobEntry* entry = find_job(job_id)) {
-    ready_ids_[is_query(entry->record.job()) ? 1 : 0].emplace(entry->record.deadline_unix_seconds(),
-                                                              job_id);
+    ready_ids_[get_job_class(entry->record.job())].insert(make_ready_key(entry->record));
   }
 }
 
@@ -154,9 +171,21 @@ JobEntry* JobQueue::take_ready_job(bool selects_query) {
   while (!delayed_ids_.empty() && delayed_ids_.begin()->first <= context_.get_time()) {
     mark_ready(delayed_ids_.extract(delayed_ids_.begin()).mapped());
   }
-  auto& ready_ids = ready_ids_[selects_query ? 1 : 0];
+  if (selects_query) {
+    return take_job_of_class(kQuery);
+  }
+  // A standby's next poll is always due before a batch or a nightly backup.
+  const bool prefers_standby = attempt_counts_[kStandby] == attempt_counts_[kDurable]
+                                   ? last_started_class_ == kDurable
+                                   : attempt_counts_[kStandby] < attempt_counts_[kDurable];
+  JobEntry* entry = take_job_of_class(prefers_standby ? kStandby : kDurable);
+  return entry != nullptr ? entry : take_job_of_class(prefers_standby ? kDurable : kStandby);
+}
+
+JobEntry* JobQueue::take_job_of_class(JobClass job_class) {
+  auto& ready_ids = ready_ids_[job_class];
   while (!ready_ids.empty()) {
-    JobEntry& entry = jobs_.at(ready_ids.extract(ready_ids.begin()).value().second);
+    JobEntry& entry = jobs_.at(std::get<2>(ready_ids.extract(ready_ids.begin()).value()));
     const std::vector<std::string> locks = list_locks(entry.record.job());
     const auto held_lock = std::ranges::find_if(
         locks, [&](const std::string& lock) { return blocked_ids_.contains(lock); });
@@ -171,12 +200,16 @@ JobEntry* JobQueue::take_ready_job(bool selects_query) {
 void JobQueue::start_attempt(JobEntry& entry, uint64_t attempt_id, const std::string& worker) {
   entry.record.set_attempt_id(attempt_id);
   entry.record.set_worker(worker);
+  if (const JobClass job_class = get_job_class(entry.record.job()); job_class != kQuery) {
+    last_started_class_ = job_class;
+  }
   acquire_locks(entry);
   save_job(entry);
 }
 
 void JobQueue::acquire_locks(JobEntry& entry) {
   attempts_[entry.record.attempt_id()] = &entry;
+  ++attempt_counts_[get_job_class(entry.record.job())];
   for (const std::string& lock : list_locks(entry.record.job())) {
     blocked_ids_.try_emplace(lock);
   }
@@ -186,6 +219,7 @@ void JobQueue::end_attempt(JobEntry& entry) {
   if (attempts_.erase(entry.record.attempt_id()) == 0) {
     return;
   }
+  --attempt_counts_[get_job_class(entry.record.job())];
   for (const std::string& lock : list_locks(entry.record.job())) {
     for (const uint64_t id : blocked_ids_[lock]) {
       mark_ready(id);
@@ -202,16 +236,38 @@ void JobQueue::retry_job(JobEntry& entry, const std::string& error, Duration del
   entry.record.set_failure_count(entry.record.failure_count() + 1);
   entry.record.set_last_error(error);
   save_job(entry);
+  defer_job(entry, delay);
+}
+
+void JobQueue::continue_job(JobEntry& entry) {
+  end_attempt(entry);
+  save_job(entry);
+  mark_ready(entry.record.id());
+}
+
+void JobQueue::defer_job(JobEntry& entry, Duration delay) {
   delayed_ids_.emplace(context_.get_time() + delay, entry.record.id());
+}
+
+void JobQueue::advance_deadline(JobEntry& entry, int64_t deadline_unix_seconds) {
+  if (deadline_unix_seconds >= entry.record.deadline_unix_seconds()) {
+    return;
+  }
+  const bool was_ready =
+      ready_ids_[get_job_class(entry.record.job())].erase(make_ready_key(entry.record)) > 0;
+  entry.record.set_deadline_unix_seconds(deadline_unix_seconds);
+  save_job(entry);
+  if (was_ready) {
+    mark_ready(entry.record.id());
+  }
 }
 
 void JobQueue::finish_job(JobEntry& entry, const proto::JobResult& result) {
   end_attempt(entry);
   const auto owner = jobs_.extract(entry.record.id());
   const proto::JobRecord& record = owner.mapped().record;
-  for (auto& ready_ids : ready_ids_) {
-    ready_ids.erase({record.deadline_unix_seconds(), record.id()});
-  }
+  ready_ids_[get_job_class(record.job())].erase(make_ready_key(record));
+  restore_ids_.erase({record.job().restore().source().volume(), record.id()});
   for (const proto::JobVolume& volume : record.job().volumes()) {
     jobs_by_volume_.erase({volume.lineage_volume_id(), record.id()});
   }
@@ -230,6 +286,9 @@ void JobQueue::finish_job(JobEntry& entry, const proto::JobResult& result) {
 void JobQueue::fail_job(JobEntry& entry, const Error& error) {
   proto::JobResult result;
   set_job_error(result, error);
+  if (entry.record.has_started_removal()) {
+    result.add_warnings("the prune had started to remove its backups, and may still finish");
+  }
   finish_job(entry, result);
 }
 
@@ -248,6 +307,15 @@ std::vector<JobEntry*> JobQueue::list_volume_jobs(VolumeId volume_id) const {
   for (auto next = jobs_by_volume_.lower_bound({volume_id, 0});
        next != jobs_by_volume_.end() && next->first.first == volume_id; ++next) {
     entries.push_back(next->second);
+  }
+  return entries;
+}
+
+std::vector<const JobEntry*> JobQueue::list_restores(const std::string& source_volume) const {
+  std::vector<const JobEntry*> entries;
+  for (auto next = restore_ids_.lower_bound({source_volume, 0});
+       next != restore_ids_.end() && next->first == source_volume; ++next) {
+    entries.push_back(&jobs_.at(next->second));
   }
   return entries;
 }

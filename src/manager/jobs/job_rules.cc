@@ -4,10 +4,14 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "base/backoff.h"
 #include "control/job_description.h"
+#include "manager/jobs/lineage_tracking.h"
+#include "manager/jobs/prune_stages.h"
 
 namespace steadydisk {
 namespace {
@@ -43,7 +47,7 @@ bool is_replaced_by(const proto::JobRecord& older, const proto::Job& job) {
          older.job().kind_case() == job.kind_case();
 }
 
-Result<> prepare_volume(const JobContext& context, const proto::Job& job, uint64_t attempt_id,
+Result<> prepare_volume(JobContext& context, const proto::Job& job, uint64_t attempt_id,
                         proto::JobVolume& volume) {
   const VolumeId id = volume.lineage_volume_id();
   const proto::LineageRecord* lineage = context.repositories.find_lineage(job.repository(), id);
@@ -52,6 +56,11 @@ Result<> prepare_volume(const JobContext& context, const proto::Job& job, uint64
   if (lineage == nullptr || (job.has_backup() && snapshot == nullptr)) {
     return make_error(ErrorCode::kNotFound, "snapshot '{}@{}' has been deleted", volume.name(),
                       volume.snapshot());
+  }
+  if (lineage->first_tracked_attempt_id() == 0) {
+    proto::LineageRecord changed = *lineage;
+    changed.set_first_tracked_attempt_id(attempt_id);
+    context.repositories.save_lineage(changed);
   }
   const proto::LineageRecord::Backup& newest = lineage->newest_backup();
   volume.set_lineage(lineage->name());
@@ -81,7 +90,8 @@ Result<> prepare_prune(const proto::Repository& repository, const proto::Schedul
   return {};
 }
 
-void prepare_verification(const RepositoryTable::Entry& repository, proto::VerifyJob& job) {
+void prepare_verification(const RepositoryTable::Entry& repository, proto::VerifyJob& job,
+                          proto::JobAssignment& assignment) {
   const proto::BackupSelection& selection = job.selection();
   const std::string prefix = make_id_prefix(selection, job.shard());
   job.clear_expected_ids();
@@ -91,24 +101,33 @@ void prepare_verification(const RepositoryTable::Entry& repository, proto::Verif
         (selection.snapshot().empty() || selection.snapshot() == newest.snapshot())) {
       job.add_expected_ids(fmt::format("{}/{}", lineage.name(), newest.job_number()));
     }
+    if (lineage.name().starts_with(prefix) && selects_whole_lineages(selection)) {
+      *(*assignment.mutable_lineages())[lineage.name()].mutable_backup_job_numbers() =
+          lineage.backup_job_numbers();
+    }
   }
 }
 
 void forget_damaged_backups(JobContext& context, const proto::Job& job,
                             const proto::JobResult& result) {
-  std::map<std::string, uint64_t> highest_numbers;  // By lineage.
+  std::map<std::string, std::set<uint64_t>> numbers;  // By lineage.
   for (const std::string& id : result.damaged_backup_ids()) {
     const auto [lineage, number] = split_backup_id(id);
-    highest_numbers[lineage] = std::max(highest_numbers[lineage], number);
+    numbers[lineage].insert(number);
   }
   const auto forget_if_damaged = [&](const proto::LineageRecord& lineage) {
-    if (const auto damaged = highest_numbers.find(lineage.name());
-        damaged != highest_numbers.end() &&
-        damaged->second >= lineage.newest_backup().full_job_number()) {
-      proto::LineageRecord changed = lineage;
-      changed.clear_newest_backup();
-      context.repositories.save_lineage(changed);
+    const auto damaged = numbers.find(lineage.name());
+    if (damaged == numbers.end()) {
+      return;
     }
+    proto::LineageRecord changed = lineage;
+    for (const uint64_t number : damaged->second) {
+      record_corrupt_backup(changed, number);
+    }
+    if (*damaged->second.rbegin() >= lineage.newest_backup().full_job_number()) {
+      changed.clear_newest_backup();
+    }
+    context.repositories.save_lineage(changed);
   };
   const auto& lineages = context.repositories.get_entries().at(job.repository()).lineages;
   if (job.has_backup() || job.has_prune()) {
@@ -119,6 +138,15 @@ void forget_damaged_backups(JobContext& context, const proto::Job& job,
   }
   for (const auto& [volume_id, lineage] : lineages) {
     forget_if_damaged(lineage);
+  }
+}
+
+void record_scheduled_epoch(const JobContext& context, const proto::Job& job,
+                            const proto::JobVolume& volume, proto::LineageRecord& lineage) {
+  auto& epochs = *lineage.mutable_scheduled_epochs();
+  epochs[job.schedule()] = volume.snapshot_epoch();
+  for (auto next = epochs.begin(); next != epochs.end();) {
+    next = context.find_schedule(next->first) == nullptr ? epochs.erase(next) : std::next(next);
   }
 }
 
@@ -133,13 +161,24 @@ void update_lineage(JobContext& context, const proto::Job& job, const proto::Job
   if (const auto highest = result.highest_job_numbers().find(volume.lineage());
       highest != result.highest_job_numbers().end() && highest->second >= volume.job_number()) {
     lineage.set_job_number_offset(std::min(highest->second, kMaxJobNumberOffset));
+    restart_tracking(lineage, context.leader.get_unix_seconds());
+    context.repositories.save_lineage(lineage);
+  }
+  if (const auto pruned = result.pruned_lineages().find(volume.lineage());
+      pruned != result.pruned_lineages().end()) {
+    record_prune(lineage, volume.job_number(), pruned->second);
     context.repositories.save_lineage(lineage);
   }
   const auto number = result.backup_job_numbers().find(volume.lineage());
+  if (result.error_code() != 0 || !job.has_backup() ||
+      number == result.backup_job_numbers().end()) {
+    return;
+  }
+  record_backup(lineage, number->second);
+  record_scheduled_epoch(context, job, volume, lineage);
   const proto::SnapshotRecord* snapshot =
       find_snapshot(context, id, volume.snapshot(), volume.identity());
-  if (result.error_code() == 0 && number != result.backup_job_numbers().end() &&
-      snapshot != nullptr && snapshot->epoch() >= lineage.newest_backup().snapshot_epoch()) {
+  if (snapshot != nullptr && snapshot->epoch() >= lineage.newest_backup().snapshot_epoch()) {
     proto::LineageRecord::Backup& newest = *lineage.mutable_newest_backup();
     if (volume.base_snapshot().empty()) {
       newest.set_full_job_number(number->second);
@@ -149,8 +188,8 @@ void update_lineage(JobContext& context, const proto::Job& job, const proto::Job
     newest.set_identity(snapshot->identity());
     newest.set_snapshot_epoch(snapshot->epoch());
     newest.set_snapshot_unix_seconds(snapshot->created_unix_seconds());
-    context.repositories.save_lineage(lineage);
   }
+  context.repositories.save_lineage(lineage);
 }
 
 // A verification or a restore has found damage while the backup ran.
@@ -175,6 +214,33 @@ proto::Job make_retention_job(const proto::Job& backup) {
   return prune;
 }
 
+// Returns the deadline of the new `job`. It precedes the waiting backups of newer snapshots, which
+// could not be its base, and follows its lineages' other jobs.
+int64_t order_waiting_jobs(JobContext& context, const proto::Job& job, int64_t deadline) {
+  std::vector<JobEntry*> predecessors;
+  for (const proto::JobVolume& volume : job.volumes()) {
+    if (volume.lineage_volume_id() == 0) {
+      continue;
+    }
+    for (JobEntry* other : context.queue.list_volume_jobs(volume.lineage_volume_id())) {
+      const proto::Job& other_job = other->record.job();
+      if (other_job.repository() != job.repository()) {
+        continue;
+      }
+      if (job.has_backup() && other_job.has_backup() &&
+          other_job.volumes(0).snapshot_epoch() > job.volumes(0).snapshot_epoch()) {
+        deadline = std::min(deadline, other->record.deadline_unix_seconds());
+      } else {
+        predecessors.push_back(other);
+      }
+    }
+  }
+  for (JobEntry* predecessor : predecessors) {
+    context.queue.advance_deadline(*predecessor, deadline);
+  }
+  return deadline;
+}
+
 bool should_retry(const proto::JobRecord& record, ErrorCode code) {
   const bool is_transient = code == ErrorCode::kUnavailable || code == ErrorCode::kFenced;
   return !record.job().schedule().empty() || (is_transient && is_durable(record.job()) &&
@@ -189,6 +255,7 @@ void submit_job(JobContext& context, proto::Job job, uint64_t batch_id) {
                                         ? static_cast<int64_t>(schedule->interval_seconds())
                                         : (job.has_restore() ? 0 : kBatchDeadlineSeconds);
   int64_t deadline = context.leader.get_unix_seconds() + remaining_seconds;
+  std::string warning;
   for (const proto::JobVolume& named : job.volumes()) {
     const VolumeState* volume = context.leader.state.find_volume(named.lineage_volume_id());
     if (volume != nullptr && job.has_backup()) {
@@ -201,14 +268,23 @@ void submit_job(JobContext& context, proto::Job job, uint64_t batch_id) {
       if (is_replaced_by(older->record, job)) {
         // With too few workers, the same volumes would otherwise always be last.
         deadline = std::min(deadline, older->record.deadline_unix_seconds());
+        if (job.has_backup()) {
+          warning = fmt::format(
+              "schedule '{}' has skipped the backup of {}, which was still waiting at the next run",
+              job.schedule(), format_job_subject(older->record.job()));
+          spdlog::warn("{}", warning);
+        }
         context.queue.finish_job(*older, {});
       }
     }
   }
-  context.queue.add_job(std::move(job), batch_id, deadline);
+  deadline = order_waiting_jobs(context, job, deadline);
+  context.queue.add_job(std::move(job), batch_id, deadline).warning = std::move(warning);
 }
 
-Result<> prepare_attempt(JobContext& context, proto::Job& job, uint64_t attempt_id) {
+Result<> prepare_attempt(JobContext& context, proto::JobRecord& record,
+                         proto::JobAssignment& assignment) {
+  proto::Job& job = *record.mutable_job();
   const proto::Schedule* schedule = find_job_schedule(context, job);
   if (!job.schedule().empty() && schedule == nullptr) {
     return make_error(ErrorCode::kNotFound, "schedule '{}' no longer uses repository '{}'",
@@ -217,15 +293,18 @@ Result<> prepare_attempt(JobContext& context, proto::Job& job, uint64_t attempt_
   return context.repositories.find_repository(job.repository())
       .and_then([&](const RepositoryTable::Entry* repository) {
         if (job.has_verify()) {
-          prepare_verification(*repository, *job.mutable_verify());
+          prepare_verification(*repository, *job.mutable_verify(), assignment);
         }
         Result<> result = job.has_prune()
                               ? prepare_prune(repository->record, schedule, *job.mutable_prune())
                               : Result<>();
         for (proto::JobVolume& volume : *job.mutable_volumes()) {
           if (result && volume.lineage_volume_id() != 0) {
-            result = prepare_volume(context, job, attempt_id, volume);
+            result = prepare_volume(context, job, assignment.attempt_id(), volume);
           }
+        }
+        if (result && job.has_prune()) {
+          prepare_prune_stage(context, record, assignment);
         }
         return result;
       });
@@ -244,6 +323,10 @@ void finish_attempt(JobContext& context, JobEntry& entry, proto::JobResult resul
     update_lineage(context, job, volume, result);
   }
   const Result<> status = get_job_status(result);
+  if (status && job.has_prune() && advance_prune_stage(context, entry.record, result)) {
+    context.queue.continue_job(entry);
+    return;
+  }
   if (status && job.has_backup() && !job.schedule().empty()) {
     submit_job(context, make_retention_job(job), /*batch_id=*/0);
   }
@@ -267,7 +350,13 @@ bool is_backup_started(const JobContext& context, const std::string& repository,
                        const proto::SnapshotRecord& snapshot) {
   const proto::LineageRecord* lineage =
       context.repositories.find_lineage(repository, snapshot.volume_id());
-  return (lineage != nullptr && lineage->newest_backup().identity() == snapshot.identity()) ||
+  const auto has_succeeded = [&] {
+    const auto scheduled = lineage->scheduled_epochs().find(snapshot.schedule());
+    return lineage->newest_backup().identity() == snapshot.identity() ||
+           (scheduled != lineage->scheduled_epochs().end() &&
+            scheduled->second == snapshot.epoch());
+  };
+  return (lineage != nullptr && has_succeeded()) ||
          std::ranges::any_of(context.queue.list_volume_jobs(snapshot.volume_id()),
                              [&](const JobEntry* entry) {
                                const proto::Job& job = entry->record.job();

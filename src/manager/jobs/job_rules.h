@@ -7,15 +7,20 @@ namespace steadydisk {
 
 // Also adds the job's lineages. A schedule's job replaces that schedule's waiting job of the same
 // kind and volumes, so an outage of the repository accumulates neither jobs nor held snapshots.
+// It also advances deadlines, so that a lineage's backups start in the order of their snapshots,
+// and no later job passes a waiting one.
 void submit_job(JobContext& context, proto::Job job, uint64_t batch_id);
 
-// Fills the fields of `job` that belong to one attempt. An error ends the job.
-Result<> prepare_attempt(JobContext& context, proto::Job& job, uint64_t attempt_id);
+// Fills the fields of `record` and `assignment` that belong to the attempt, whose id `assignment`
+// has. An error ends the job.
+Result<> prepare_attempt(JobContext& context, proto::JobRecord& record,
+                         proto::JobAssignment& assignment);
 
 // Updates the lineages, and then finishes the job or schedules its next attempt.
 void finish_attempt(JobContext& context, JobEntry& entry, proto::JobResult result);
 
-// True if `snapshot` is the newest backup in `repository`, or has an unfinished job for that.
+// True if `snapshot` is the newest backup in `repository`, of all or of the snapshot's schedule, or
+// has an unfinished job for that.
 bool is_backup_started(const JobContext& context, const std::string& repository,
                        const proto::SnapshotRecord& snapshot);
 

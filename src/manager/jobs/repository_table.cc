@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/job_description.h"
+#include "manager/jobs/lineage_tracking.h"
 #include "manager/state/names.h"
 
 namespace steadydisk {
@@ -21,7 +22,11 @@ void RepositoryTable::load_records(const CatalogContents& contents) {
   }
   for (const proto::LineageRecord& lineage : contents.lineages) {
     if (const auto entry = entries_.find(lineage.repository()); entry != entries_.end()) {
-      entry->second.lineages[lineage.volume_id()] = lineage;
+      proto::LineageRecord& loaded = entry->second.lineages[lineage.volume_id()] = lineage;
+      // The lineage's next attempt saves this.
+      if (!is_tracking_current(loaded, context_.state.get_cluster_record())) {
+        restart_tracking(loaded, context_.get_unix_seconds());
+      }
     }
   }
 }
@@ -105,12 +110,25 @@ void RepositoryTable::add_lineage(const std::string& repository,
   // The name is derived, so a lineage whose record was lost gets its owner back.
   lineage.set_name(make_lineage_name(volume.name(), context_.state.get_cluster_id(), volume.id()));
   lineage.set_created_unix_seconds(context_.get_unix_seconds());
+  restart_tracking(lineage, context_.get_unix_seconds());
   save_lineage(lineage);
 }
 
 void RepositoryTable::save_lineage(const proto::LineageRecord& lineage) {
-  entries_.at(lineage.repository()).lineages[lineage.volume_id()] = lineage;
-  context_.state.get_writer().put_record(lineage);
+  proto::LineageRecord& saved = entries_.at(lineage.repository()).lineages[lineage.volume_id()];
+  saved = lineage;
+  saved.set_tracked_newest_job_number(saved.newest_backup().job_number());
+  context_.state.get_writer().put_record(saved);
+}
+
+void RepositoryTable::forget_expected_objects(const std::string& repository) {
+  for (auto& [volume_id, lineage] : entries_.at(repository).lineages) {
+    lineage.clear_prune_job_number();
+    lineage.clear_backup_job_numbers();
+    lineage.clear_newest_backup();
+    restart_tracking(lineage, context_.get_unix_seconds());
+    save_lineage(lineage);
+  }
 }
 
 const proto::LineageRecord* RepositoryTable::find_lineage(const std::string& repository,

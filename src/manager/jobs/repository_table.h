@@ -24,9 +24,11 @@ class RepositoryTable {
   // Accepts a name that exists with the same location, and then replaces the other settings.
   Result<> check_addition(const proto::Repository& repository) const;
   Result<> add_repository(proto::Repository repository);
-  // The repository must exist in these four.
+  // The repository must exist in these five.
   void remove_repository(const std::string& name);
   void resume_pruning(const std::string& name);
+  // For a location that has been emptied.
+  void forget_expected_objects(const std::string& repository);
   // Does nothing if the lineage exists.
   void add_lineage(const std::string& repository, const proto::VolumeRecord& volume);
   void save_lineage(const proto::LineageRecord& lineage);

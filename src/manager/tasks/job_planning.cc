@@ -13,6 +13,9 @@
 namespace steadydisk {
 namespace {
 
+// With a prune's selection, a job's record must stay below half of an etcd transaction.
+constexpr size_t kMaxJobBytes = 256 << 10;
+
 using Jobs = std::vector<proto::Job>;
 // By epoch and volume, so that each of a volume's backups can be the base of the next.
 using Snapshots = std::map<std::pair<SnapshotEpoch, VolumeId>, const proto::SnapshotRecord*>;
@@ -200,6 +203,12 @@ Result<Jobs> plan_jobs(const JobContext& context, const proto::StartJobs& reques
         for (proto::Job& job : jobs) {
           job.set_repository(request.repository());
           job.set_schedule(request.schedule());
+          if (job.ByteSizeLong() > kMaxJobBytes) {
+            return make_error(ErrorCode::kInvalidArgument,
+                              "the names for one {} job take {} bytes, and the limit is {}; split "
+                              "the request",
+                              get_job_kind(job), job.ByteSizeLong(), kMaxJobBytes);
+          }
         }
         return jobs;
       });

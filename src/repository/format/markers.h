@@ -13,6 +13,11 @@ namespace steadydisk::repository {
 
 inline constexpr uint64_t kMaxMarkerBytes = 4 << 20;
 
+// The indexes of a prune's two tombstones. From its first number on, the cumulative one has every
+// older job except the remaining backups.
+inline constexpr uint32_t kRemovalTombstoneIndex = 0;
+inline constexpr uint32_t kCumulativeTombstoneIndex = 1;
+
 // A tombstone holds the numbers of a lineage's pruned jobs, which are all below its own.
 std::string encode_tombstone(const ObjectName& name, const IntervalSet& pruned_jobs);
 Result<IntervalSet> decode_tombstone(const ObjectName& name, std::string_view bytes);

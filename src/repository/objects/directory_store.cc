@@ -4,7 +4,12 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
+#include <optional>
+#include <system_error>
+#include <type_traits>
+#include <utility>
 
 #include "posix/partial_file.h"
 
@@ -12,6 +17,15 @@ namespace steadydisk::repository {
 namespace {
 
 namespace fs = std::filesystem;
+
+// For an error from make_system_error(). These are the errors of NFS, SMB and FUSE.
+bool is_server_unreachable(const Error& error) {
+  constexpr std::array kErrorNumbers{EIO,       ESTALE,       ETIMEDOUT,   ENOTCONN,
+                                     EHOSTDOWN, EHOSTUNREACH, ECONNABORTED};
+  return std::ranges::any_of(kErrorNumbers, [&](int number) {
+    return error.message.ends_with(std::generic_category().message(number));
+  });
+}
 
 class DirectoryStore final : public ObjectStore {
  public:
@@ -22,8 +36,43 @@ class DirectoryStore final : public ObjectStore {
     if (retain_until_unix_seconds != 0) {
       return make_lock_error(key);
     }
+    return access_root([&] { return write_file(key, contents); });
+  }
+
+  Result<std::string> get_object(const ObjectId& id, Interval bytes) override {
+    return access_root([&] { return read_file(id, bytes); });
+  }
+
+  Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {
+    return access_root([&] { return list_files(prefix); });
+  }
+
+  Result<> delete_object(const ObjectId& id) override {
+    return access_root([&] { return delete_file(id); });
+  }
+
+  Result<> extend_lock(const ObjectId& id, uint64_t /*retain_until_unix_seconds*/) override {
+    return make_lock_error(id.key);
+  }
+
+ private:
+  // The result of `operation` counts only if the root was the same directory before and after it.
+  // An open descriptor would ensure that too, but would keep the file system from being unmounted.
+  template <typename Operation>
+  std::invoke_result_t<Operation> access_root(Operation operation) {
+    auto result = check_root().and_then(operation);
+    if (const Result<> unchanged = check_root(); !unchanged) {
+      return tl::unexpected(unchanged.error());
+    }
+    if (!result && is_server_unreachable(result.error())) {
+      result.error().code = ErrorCode::kUnavailable;
+    }
+    return result;
+  }
+
+  Result<> write_file(const std::string& key, std::string_view contents) const {
     const Result<PartialFile> file =
-        check_access(key).and_then([&] { return create_parent_directories(key); }).and_then([&] {
+        validate_key(key).and_then([&] { return create_parent_directories(key); }).and_then([&] {
           return PartialFile::open_file(root_ / key, /*keeps_contents=*/false);
         });
     if (!file) {
@@ -38,9 +87,9 @@ class DirectoryStore final : public ObjectStore {
     return result;
   }
 
-  Result<std::string> get_object(const ObjectId& id, Interval bytes) override {
-    if (const Result<> access = check_access(id.key); !access) {
-      return tl::unexpected(access.error());
+  Result<std::string> read_file(const ObjectId& id, Interval bytes) const {
+    if (const Result<> valid = validate_key(id.key); !valid) {
+      return tl::unexpected(valid.error());
     }
     const std::string path = root_ / id.key;
     // Without O_NONBLOCK, opening a FIFO would wait for a writer.
@@ -64,11 +113,11 @@ class DirectoryStore final : public ObjectStore {
     return contents;
   }
 
-  Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {
+  Result<std::vector<ObjectInfo>> list_files(const std::string& prefix) const {
     const std::string directory = prefix.substr(0, prefix.rfind('/') + 1);
     std::vector<ObjectInfo> objects;
     const Result<> result =
-        (directory.empty() ? check_root() : check_access(directory.substr(0, directory.size() - 1)))
+        (directory.empty() ? Result<>() : validate_key(directory.substr(0, directory.size() - 1)))
             .and_then([&] { return collect_objects(directory, prefix, objects); });
     if (!result) {
       return tl::unexpected(result.error());
@@ -79,8 +128,8 @@ class DirectoryStore final : public ObjectStore {
     return objects;
   }
 
-  Result<> delete_object(const ObjectId& id) override {
-    return check_access(id.key).and_then([&]() -> Result<> {
+  Result<> delete_file(const ObjectId& id) const {
+    return validate_key(id.key).and_then([&]() -> Result<> {
       const std::string path = root_ / id.key;
       if (unlink(path.c_str()) != 0 && errno != ENOENT) {
         return make_system_error(errno, "delete", path);
@@ -91,27 +140,32 @@ class DirectoryStore final : public ObjectStore {
     });
   }
 
-  Result<> extend_lock(const ObjectId& id, uint64_t /*retain_until_unix_seconds*/) override {
-    return make_lock_error(id.key);
-  }
-
- private:
   tl::unexpected<Error> make_lock_error(const std::string& key) const {
     return make_error(ErrorCode::kFailedPrecondition,
                       "cannot lock key={}: the directory {} has no object lock", key,
                       root_.string());
   }
 
-  Result<> check_root() const {
-    if (std::error_code error; !fs::is_directory(root_, error)) {
-      return make_error(ErrorCode::kFailedPrecondition, "cannot open the directory {}: {}",
-                        root_.string(), error ? error.message() : "it is not a directory");
+  Result<> check_root() {
+    struct stat status {};
+    // The last component triggers an automount, and fails for a file.
+    if (stat((root_ / ".").c_str(), &status) != 0) {
+      const int error_number = errno;
+      const bool is_permanent =
+          !root_identity_ &&
+          (error_number == ENOENT || error_number == ENOTDIR || error_number == EACCES);
+      return make_error(is_permanent ? ErrorCode::kFailedPrecondition : ErrorCode::kUnavailable,
+                        "cannot open the directory {}: {}", root_.string(),
+                        std::generic_category().message(error_number));
     }
+    const std::pair identity(status.st_dev, status.st_ino);
+    if (root_identity_.value_or(identity) != identity) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the directory {} has been mounted, unmounted or replaced during the job",
+                        root_.string());
+    }
+    root_identity_ = identity;
     return {};
-  }
-
-  Result<> check_access(const std::string& key) const {
-    return validate_key(key).and_then([&] { return check_root(); });
   }
 
   // It also syncs an existing directory's entry, whose creator may have been interrupted.
@@ -158,6 +212,7 @@ class DirectoryStore final : public ObjectStore {
   }
 
   fs::path root_;
+  std::optional<std::pair<dev_t, ino_t>> root_identity_;  // At the first access.
 };
 
 }  // namespace

@@ -20,6 +20,7 @@ struct ObjectId {
 struct ObjectInfo {
   ObjectId id;
   uint64_t size_bytes = 0;
+  bool has_delete_marker = false;  // As the newest version of its key.
 
   bool operator==(const ObjectInfo&) const = default;
 };

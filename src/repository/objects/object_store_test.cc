@@ -143,6 +143,21 @@ TEST(DirectoryStoreTest, DistinguishesAMissingRootFromAnEmptyStore) {
   EXPECT_TRUE(is_error(store->delete_object({"a"}), kExpected, "unmounted"));
 }
 
+TEST(DirectoryStoreTest, NeitherReadsNorWritesAReplacedRoot) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path root = directory.get_path() / "root";
+  std::filesystem::create_directory(root);
+  const auto store = make_directory_store(root);
+  ASSERT_TRUE(is_success(store->put_object("a", "x", 0)));
+  std::filesystem::rename(root, directory.get_path() / "old");
+  std::filesystem::create_directory(root);
+  constexpr ErrorCode kExpected = ErrorCode::kUnavailable;
+  EXPECT_TRUE(is_error(store->put_object("b", "x", 0), kExpected, "replaced"));
+  EXPECT_TRUE(is_error(store->list_objects(""), kExpected, "replaced"));
+  EXPECT_TRUE(is_error(store->get_object({"a"}, {0, 1}), kExpected, "replaced"));
+  EXPECT_TRUE(std::filesystem::is_empty(root));
+}
+
 TEST(DirectoryStoreTest, IgnoresSpecialFilesAndNeverOverwrites) {
   const TemporaryDirectory directory;
   const auto store = make_directory_store(directory.get_path());

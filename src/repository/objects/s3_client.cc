@@ -97,8 +97,11 @@ ErrorCode classify_reply(long status, const S3Error& error) {
   if (status == 507 || absl::StrContains(error.code, "QuotaExceeded")) {
     return ErrorCode::kNoSpace;
   }
-  if ((status >= 500 && status != 501) || status == 408 || status == 429 ||
-      error.code == "RequestTimeout" || error.code == "OperationAborted") {
+  // A stopping MinIO answers with 499, and Amazon S3 with 307 until a new bucket is in DNS. The
+  // last two codes mean that the body was damaged on its way.
+  if ((status >= 500 && status != 501) || status == 307 || status == 408 || status == 429 ||
+      status == 499 || error.code == "RequestTimeout" || error.code == "OperationAborted" ||
+      error.code == "IncompleteBody" || error.code == "BadDigest") {
     return ErrorCode::kUnavailable;
   }
   // MinIO reports an object lock with status 400.

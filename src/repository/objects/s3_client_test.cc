@@ -64,6 +64,14 @@ TEST_F(S3ClientTest, RetriesTransientFailuresUpToTheLimit) {
                        "(attempt_count=4): status=503 code='SlowDown'"));
 }
 
+TEST_F(S3ClientTest, RetriesAfterARestartARedirectOrADamagedUpload) {
+  for (const std::string& failure : {make_reply(499, ""), make_reply(307, ""),
+                                     make_reply(400, "<Error><Code>IncompleteBody</Code></Error>"),
+                                     make_reply(400, "<Error><Code>BadDigest</Code></Error>")}) {
+    EXPECT_EQ(get_value(read_range({failure, make_reply(206, "data")})), "data");
+  }
+}
+
 TEST_F(S3ClientTest, DoesNotRetryPermanentFailures) {
   for (const auto& [status, code] : {std::pair{507, ErrorCode::kNoSpace},
                                      {403, ErrorCode::kPermissionDenied},

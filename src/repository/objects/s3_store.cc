@@ -48,12 +48,15 @@ class S3Store final : public ObjectStore {
         {"versions", ""}, {"prefix", full_prefix}, {"max-keys", std::to_string(page_size_)}};
     std::vector<ObjectInfo> objects;
     std::set<std::pair<std::string, std::string>> markers;
+    std::set<std::string> deleted_keys;
     while (true) {
       Result<VersionPage> page = client_.send_request(request).and_then(parse_version_page);
       if (!page) {
         return tl::unexpected(page.error());
       }
+      deleted_keys.insert(page->deleted_keys.begin(), page->deleted_keys.end());
       for (ObjectInfo& object : page->versions) {
+        object.has_delete_marker = deleted_keys.contains(object.id.key);
         if (object.id.key.starts_with(full_prefix) && validate_key(object.id.key)) {
           object.id.key.erase(0, key_prefix_.size());
           objects.push_back(std::move(object));

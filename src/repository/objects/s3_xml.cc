@@ -47,6 +47,11 @@ Result<VersionPage> parse_version_page(std::string_view xml) {
       return make_listing_error("Size");
     }
   }
+  for (const pugi::xml_node& marker : root.children("DeleteMarker")) {
+    if (std::string_view(marker.child_value("IsLatest")) == "true") {
+      page.deleted_keys.emplace_back(marker.child_value("Key"));
+    }
+  }
   bool is_truncated = false;
   if (!absl::SimpleAtob(root.child_value("IsTruncated"), &is_truncated)) {
     return make_listing_error("IsTruncated");

@@ -8,8 +8,9 @@
 namespace steadydisk::repository {
 
 struct VersionPage {
-  std::vector<ObjectInfo> versions;     // In the server's order: a key's newest version first.
-  std::optional<ObjectId> next_marker;  // None on the last page.
+  std::vector<ObjectInfo> versions;       // In the server's order: a key's newest version first.
+  std::vector<std::string> deleted_keys;  // Whose newest version is a delete marker.
+  std::optional<ObjectId> next_marker;    // None on the last page.
 };
 Result<VersionPage> parse_version_page(std::string_view xml);
 

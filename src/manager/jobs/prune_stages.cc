@@ -1,0 +1,88 @@
+#include "manager/jobs/prune_stages.h"
+
+#include <algorithm>
+#include <span>
+#include <string>
+
+#include "base/checksum.h"
+#include "control/job_description.h"
+#include "manager/jobs/lineage_tracking.h"
+
+namespace steadydisk {
+namespace {
+
+// Everything that can make a keep count keep more backups.
+void append_selection_input(const proto::LineageState& state, std::string& input) {
+  proto::LineageState relevant;
+  *relevant.mutable_corrupt_job_numbers() = state.corrupt_job_numbers();
+  *relevant.mutable_restore_sources() = state.restore_sources();
+  input += relevant.SerializeAsString();
+}
+
+// No later backup may be based on a selected one, or report it as its own result.
+void clear_selected_bases(JobContext& context, const proto::JobRecord& record) {
+  const auto& selected = record.prune_selection().lineages();
+  for (const proto::JobVolume& volume : record.job().volumes()) {
+    const proto::LineageRecord* lineage =
+        context.repositories.find_lineage(record.job().repository(), volume.lineage_volume_id());
+    if (lineage != nullptr && selected.contains(lineage->name()) &&
+        std::ranges::count(selected.at(lineage->name()).numbers(),
+                           lineage->newest_backup().job_number()) > 0) {
+      proto::LineageRecord changed = *lineage;
+      changed.clear_newest_backup();
+      context.repositories.save_lineage(changed);
+    }
+  }
+}
+
+}  // namespace
+
+void prepare_prune_stage(const JobContext& context, proto::JobRecord& record,
+                         proto::JobAssignment& assignment) {
+  const proto::Job& job = record.job();
+  std::string input = fmt::to_string(job.prune().keep_count());
+  for (const proto::JobVolume& volume : job.volumes()) {
+    const proto::LineageRecord& lineage =
+        *context.repositories.find_lineage(job.repository(), volume.lineage_volume_id());
+    proto::LineageState& state = (*assignment.mutable_lineages())[lineage.name()] =
+        make_lineage_state(lineage, context.leader.get_unix_seconds());
+    state.set_job_number_limit(lineage.job_number_offset() + record.id());
+    for (const JobEntry* restore : context.queue.list_restores(lineage.volume())) {
+      if (restore->record.job().repository() == job.repository()) {
+        *state.add_restore_sources() = restore->record.job().restore().source();
+      }
+    }
+    append_selection_input(state, input);
+  }
+  const uint64_t input_hash = compute_hash(std::as_bytes(std::span(input)));
+  if (job.prune().has_keep_count() && input_hash != record.selection_input_hash()) {
+    record.clear_prune_selection();
+  }
+  record.set_selection_input_hash(input_hash);
+  if (!record.has_prune_selection()) {
+    assignment.set_prune_stage(proto::JobAssignment::SELECT);
+    return;
+  }
+  assignment.set_prune_stage(proto::JobAssignment::REMOVE);
+  record.set_has_started_removal(true);
+  for (const auto& [name, selected] : record.prune_selection().lineages()) {
+    *(*assignment.mutable_lineages())[name].mutable_removed_job_numbers() = selected.numbers();
+  }
+}
+
+bool advance_prune_stage(JobContext& context, proto::JobRecord& record, proto::JobResult& result) {
+  if (result.has_prune_selection()) {
+    *record.mutable_prune_selection() = result.prune_selection();
+    clear_selected_bases(context, record);
+    return true;
+  }
+  add_totals(record.earlier_totals(), *result.mutable_totals());
+  if (!record.prune_selection().is_truncated()) {
+    return false;
+  }
+  *record.mutable_earlier_totals() = result.totals();
+  record.clear_prune_selection();
+  return true;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,153 @@
+#include "worker/attempt.h"
+
+#include <gmock/gmock.h>
+
+#include <string>
+#include <utility>
+
+#include "backup/direct_client.h"
+#include "control/job_description.h"
+#include "repository/group_commit.h"
+#include "repository/image_fixture.h"
+#include "repository/memory_store_fake.h"
+#include "repository/prune.h"
+#include "worker/repository_access.h"
+
+namespace steadydisk::worker {
+namespace {
+
+using repository::format_object_key;
+using repository::Image;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Starts with the chain of backups 1, 2 and 3, of the snapshots s1, s2 and s3. The first two are
+// members of a group.
+class AttemptTest : public testing::Test {
+ protected:
+  AttemptTest() {
+    STEADYDISK_CHECK(initialize_repository(store_, 0));
+    Image base;
+    for (const uint32_t number : {1, 2, 3}) {
+      auto request = repository::make_request({lineage_, number}, number - 1, 2);
+      request.header.snapshot.name = fmt::format("s{}", number);
+      request.header.snapshot.epoch = number;
+      request.header.snapshot.cut_identity = "cut";
+      request.header.group_commit_id = number == 3 ? "" : std::to_string(number);
+      const Image image{9, number};
+      STEADYDISK_CHECK(write_image(store_, request, std::exchange(base, image), image));
+      STEADYDISK_CHECK(
+          number == 3 ||
+          repository::commit_group(store_, {request.header.group_commit_id, {request.header.id}}));
+    }
+  }
+
+  proto::JobResult run_attempt() {
+    for (proto::JobVolume& volume : *assignment_.mutable_job()->mutable_volumes()) {
+      volume.set_job_number(next_job_number_++);
+    }
+    Attempt attempt{assignment_, store_, progress_, [](ClusterAction) { return Result<>(); }};
+    if (const Result<> status = run_job(attempt); !status) {
+      set_job_error(attempt.result, status.error());
+    }
+    return attempt.result;
+  }
+  proto::PruneJob& assign_prune(proto::JobAssignment::PruneStage stage) {
+    assignment_.clear_job();
+    assignment_.set_prune_stage(stage);
+    assignment_.mutable_job()->add_volumes()->set_lineage(lineage_);
+    return *assignment_.mutable_job()->mutable_prune();
+  }
+  proto::JobResult verify_volume() {
+    assignment_.clear_job();
+    assignment_.mutable_job()->mutable_verify()->mutable_selection()->set_volume("disk");
+    return run_attempt();
+  }
+  proto::LineageState& get_state() { return (*assignment_.mutable_lineages())[lineage_]; }
+  std::string get_manifest_key(uint64_t number) { return format_object_key({{lineage_, number}}); }
+
+  const std::string lineage_ = make_lineage_name("disk", 1, 1);
+  repository::MemoryStore store_;
+  proto::JobAssignment assignment_;
+  AttemptProgress progress_;
+  uint64_t next_job_number_ = 10;
+};
+
+TEST_F(AttemptTest, SelectionChangesNothingAndARepeatedRemovalCountsItsBackups) {
+  const auto objects = store_.objects;
+  assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
+  const proto::JobResult selected = run_attempt();
+  EXPECT_EQ(store_.objects, objects);
+  EXPECT_EQ(selected.totals().backup_count(), 0);
+  const auto& numbers = selected.prune_selection().lineages().at(lineage_).numbers();
+  EXPECT_THAT(numbers, ElementsAre(1, 2));
+
+  assignment_.set_prune_stage(proto::JobAssignment::REMOVE);
+  *get_state().mutable_removed_job_numbers() = numbers;
+  EXPECT_EQ(run_attempt().totals().backup_count(), 2);
+  EXPECT_FALSE(store_.objects.contains("groups/1"));
+  EXPECT_EQ(run_attempt().totals().backup_count(), 2);
+  EXPECT_EQ(verify_volume().totals().backup_count(), 1);
+}
+
+TEST_F(AttemptTest, RemovalThatIsCancelledDuringItsListingWritesNothing) {
+  const auto objects = store_.objects;
+  assign_prune(proto::JobAssignment::REMOVE);
+  get_state().add_removed_job_numbers(3);
+  int step_count = 0;
+  store_.hook = [&] {
+    progress_.is_cancelled = ++step_count > 1;  // The first step reads the marker.
+    return Result<>();
+  };
+  EXPECT_THAT(run_attempt().error(), HasSubstr("has ended the attempt"));
+  EXPECT_EQ(store_.objects, objects);
+}
+
+TEST_F(AttemptTest, UnlistedBaseStopsAPruneAndIsNotReportedAsDamaged) {
+  assign_prune(proto::JobAssignment::SELECT).set_keep_count(30);
+  assignment_.mutable_job()->mutable_volumes(0)->set_base_job_number(3);
+  store_.is_unlisted = [&](const std::string& key) { return key == get_manifest_key(3); };
+  const proto::JobResult result = run_attempt();
+  EXPECT_THAT(result.error(), HasSubstr("has omitted"));
+  EXPECT_THAT(result.damaged_backup_ids(), IsEmpty());
+}
+
+TEST_F(AttemptTest, IdSelectsALostBackupButNoUnknownOne) {
+  get_state().add_backup_job_numbers(2);
+  store_.objects.erase(get_manifest_key(2));
+  assign_prune(proto::JobAssignment::SELECT);
+  EXPECT_THAT(run_attempt().error(), HasSubstr("--id " + lineage_ + "/2"));
+  proto::PruneJob& prune = assign_prune(proto::JobAssignment::SELECT);
+  prune.add_removals()->set_id(lineage_ + "/2");
+  prune.add_removals()->set_id(lineage_ + "/4");
+  EXPECT_THAT(run_attempt().prune_selection().lineages().at(lineage_).numbers(), ElementsAre(2));
+}
+
+TEST_F(AttemptTest, VerificationSkipsNoBackupThatItsListingsOmit) {
+  ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {}, 0));
+  for (int complete_count = 0; complete_count < 3; ++complete_count) {
+    int listing_count = 0;
+    store_.is_unlisted = [&](const std::string& key) {
+      return key == get_manifest_key(2) && listing_count++ >= complete_count;
+    };
+    EXPECT_THAT(verify_volume().error(), HasSubstr("has omitted")) << complete_count;
+  }
+}
+
+TEST_F(AttemptTest, VerificationReportsALostOlderManifest) {
+  get_state().add_backup_job_numbers(1);
+  store_.objects.erase(get_manifest_key(1));
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/1"));
+}
+
+TEST_F(AttemptTest, VerificationReportsALostGroupCommit) {
+  store_.objects.erase("groups/2");
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/2"));
+  // Without a successor, it looks like a backup that is still running.
+  ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {3}, 0));
+  EXPECT_THAT(verify_volume().warnings(), ElementsAre(HasSubstr("'disk@s2' cannot be restored")));
+}
+
+}  // namespace
+}  // namespace steadydisk::worker
