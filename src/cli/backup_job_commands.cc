@@ -54,17 +54,19 @@ Result<> add_selections(const JobArguments& arguments, bool needs_snapshot,
   return {};
 }
 
-// `needs_match` makes it an error if the jobs succeed without finding any backup.
-Result<> run_jobs(const CommandContext& context, const JobArguments& arguments,
-                  proto::StartJobs start, bool needs_match = false) {
+Result<proto::JobBatch> start_jobs(const CommandContext& context, const JobArguments& arguments,
+                                   proto::StartJobs start) {
   start.set_repository(arguments.repository);
   proto::AdminRequest request;
   *request.mutable_start_jobs() = std::move(start);
-  const Result<proto::AdminReply> reply = context.send_request(std::move(request));
-  if (!reply) {
-    return tl::unexpected(reply.error());
-  }
-  const proto::JobBatch& started = reply->job_listing().batch();
+  return context.send_request(std::move(request)).map([](const proto::AdminReply& reply) {
+    return reply.job_listing().batch();
+  });
+}
+
+// `needs_match` makes it an error if the jobs succeed without finding any backup.
+Result<> report_batch(const CommandContext& context, const JobArguments& arguments,
+                      const proto::JobBatch& started, bool needs_match) {
   if (arguments.is_wait_skipped && context.is_json) {
     print_json(convert_to_json(started));
     return {};
@@ -80,6 +82,14 @@ Result<> run_jobs(const CommandContext& context, const JobArguments& arguments,
                             arguments.repository);
         }
         return print_finished_batch(context, batch);
+      });
+}
+
+Result<> run_jobs(const CommandContext& context, const JobArguments& arguments,
+                  proto::StartJobs start, bool needs_match = false) {
+  return start_jobs(context, arguments, std::move(start))
+      .and_then([&](const proto::JobBatch& batch) {
+        return report_batch(context, arguments, batch, needs_match);
       });
 }
 
@@ -111,6 +121,14 @@ Result<> run_verify(const CommandContext& context, const JobArguments& arguments
           [&] { return run_jobs(context, arguments, start, !arguments.all_snapshot.empty()); });
 }
 
+Result<proto::BackupPage> fetch_backups(const CommandContext& context,
+                                        const JobArguments& arguments) {
+  BackupSelections selections;
+  return add_selections(arguments, /*needs_snapshot=*/false, selections).and_then([&] {
+    return fetch_backup_pages(context, arguments.repository, selections);
+  });
+}
+
 Result<> run_prune(const CommandContext& context, const JobArguments& arguments) {
   proto::StartJobs start;
   proto::StartJobs::Prunes& prunes = *start.mutable_prunes();
@@ -130,14 +148,14 @@ Result<> run_prune(const CommandContext& context, const JobArguments& arguments)
     }
     prunes.set_keep_count(*arguments.keep_count);
   }
-  return run_jobs(context, arguments, start, /*needs_match=*/names_backup);
-}
-
-Result<proto::BackupPage> fetch_backups(const CommandContext& context,
-                                        const JobArguments& arguments) {
-  BackupSelections selections;
-  return add_selections(arguments, /*needs_snapshot=*/false, selections).and_then([&] {
-    return fetch_backup_pages(context, arguments.repository, selections);
+  Result<proto::JobBatch> started = start_jobs(context, arguments, start);
+  // A listing makes the manager adopt this cluster's lineages whose records have been lost.
+  if (!started && started.error().code == ErrorCode::kNotFound &&
+      fetch_backups(context, arguments)) {
+    started = start_jobs(context, arguments, start);
+  }
+  return started.and_then([&](const proto::JobBatch& batch) {
+    return report_batch(context, arguments, batch, /*needs_match=*/names_backup);
   });
 }
 
@@ -166,8 +184,9 @@ Result<> restore_all(const CommandContext& context, const JobArguments& argument
   proto::AdminRequest request;
   request.mutable_list_volumes();
   const Result<proto::AdminReply> volumes = context.send_request(request);
-  const Result<proto::BackupPage> page =
-      volumes.and_then([&](const auto&) { return fetch_backups(context, arguments); });
+  const Result<proto::BackupPage> page = volumes.and_then([&](const auto&) {
+    return fetch_snapshot_backups(context, arguments.repository, arguments.all_snapshot);
+  });
   if (!page) {
     return tl::unexpected(page.error());
   }
@@ -201,7 +220,9 @@ Result<> restore_all(const CommandContext& context, const JobArguments& argument
                       "repository '{}' has no backup of snapshot '{}' whose volume is missing here",
                       arguments.repository, arguments.all_snapshot);
   }
-  return run_jobs(context, arguments, start);
+  return run_jobs(context, arguments, start).and_then([&] {
+    return check_groups_complete(*page, *volumes);
+  });
 }
 
 Result<> run_restore(const CommandContext& context, const JobArguments& arguments) {

@@ -1,7 +1,10 @@
 #include "cli/backup_listing.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <tuple>
+#include <vector>
 
 namespace steadydisk {
 
@@ -28,6 +31,69 @@ Result<proto::BackupPage> fetch_backup_pages(const CommandContext& context,
         info.volume(), info.created_unix_seconds(), info.id());
   });
   return whole;
+}
+
+Result<proto::BackupPage> fetch_snapshot_backups(const CommandContext& context,
+                                                 const std::string& repository,
+                                                 const std::string& snapshot) {
+  BackupSelections selections;
+  selections.Add()->set_snapshot(snapshot);
+  selections.Add()->set_snapshot(snapshot);
+  return fetch_backup_pages(context, repository, selections).map([](const proto::BackupPage& both) {
+    proto::BackupPage page;
+    std::set<std::string> ids;
+    for (const auto* infos : {&both.backups(), &both.unusable_backups()}) {
+      for (const proto::BackupInfo& info : *infos) {
+        if (ids.insert(info.id()).second) {
+          *(info.error().empty() ? page.add_backups() : page.add_unusable_backups()) = info;
+        }
+      }
+    }
+    return page;
+  });
+}
+
+Result<> check_groups_complete(const proto::BackupPage& page, const proto::AdminReply& volumes) {
+  struct Group {
+    std::set<std::string> volume_names;
+    std::set<std::string> cut_identities;
+    uint32_t expected_count = 0;
+  };
+  std::set<std::string> existing_names;
+  std::map<std::string, Group> groups;
+  for (const proto::VolumeInfo& volume : volumes.volumes()) {
+    groups[volume.consistency_group()].volume_names.insert(volume.name());
+    if (volume.state() != "importing") {
+      existing_names.insert(volume.name());
+    }
+  }
+  for (const proto::BackupInfo& info : page.backups()) {
+    Group& group = groups[info.consistency_group()];
+    group.volume_names.insert(info.volume());
+    if (!existing_names.contains(info.volume())) {
+      group.cut_identities.insert(info.cut_identity());
+      group.expected_count = std::max(group.expected_count, info.group_volume_count());
+    }
+  }
+  groups.erase("");
+  std::vector<std::string> errors;
+  for (const auto& [name, group] : groups) {
+    if (group.volume_names.size() < group.expected_count) {
+      errors.push_back(fmt::format("'{}' has {} of its {} volumes", name, group.volume_names.size(),
+                                   group.expected_count));
+    }
+    if (group.cut_identities.size() > 1) {
+      fmt::print(stderr,
+                 "warning: the snapshots of consistency group '{}' were not taken together\n",
+                 name);
+    }
+  }
+  if (errors.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "some volumes of a consistency group have no backup of this snapshot: {}",
+                    fmt::join(errors, ", "));
 }
 
 }  // namespace steadydisk

@@ -11,4 +11,14 @@ Result<proto::BackupPage> fetch_backup_pages(const CommandContext& context,
                                              const std::string& repository,
                                              const BackupSelections& selections);
 
+// Every volume's backups of `snapshot`. A restarting server can omit objects from a listing, so
+// this is the union of two.
+Result<proto::BackupPage> fetch_snapshot_backups(const CommandContext& context,
+                                                 const std::string& repository,
+                                                 const std::string& snapshot);
+
+// Fails if the backups in `page` and the existing `volumes` leave a restored consistency group
+// without some of its volumes. Warns of one whose snapshots were not taken together.
+Result<> check_groups_complete(const proto::BackupPage& page, const proto::AdminReply& volumes);
+
 }  // namespace steadydisk

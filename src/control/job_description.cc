@@ -37,6 +37,11 @@ std::string get_lineage_cluster(const std::string& lineage) {
   return first_parts.second;
 }
 
+uint64_t get_lineage_volume_id(const std::string& lineage) {
+  uint64_t id = 0;
+  return absl::SimpleHexAtoi(lineage.substr(lineage.rfind('-') + 1), &id) ? id : 0;
+}
+
 std::string make_id_prefix(const proto::BackupSelection& selection, uint32_t shard) {
   if (!selection.id().empty()) {
     return split_backup_id(selection.id()).first + "/";

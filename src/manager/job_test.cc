@@ -389,6 +389,51 @@ TEST_F(JobTest, PruneWaitsForAWorkerThatSupportsItsStages) {
   EXPECT_THAT(other.jobs, SizeIs(1));
 }
 
+TEST_F(JobTest, JobsLeaveAWorkerThatCannotAccessTheRepository) {
+  const uint64_t batch_id = start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+  const uint64_t attempt_id = wait_for_attempt().first;
+  FakeWorker other(world_, "other", addresses_);
+  world_.run_for(2s);
+  proto::JobResult result = make_failed_result(ErrorCode::kFailedPrecondition);
+  result.set_is_repository_inaccessible(true);
+  worker_.finish_attempt(attempt_id, result);
+  world_.run_for(100ms);
+  start_backups("snapshots { snapshot: 'b' }");
+  for (int index = 0; index < 5; ++index) {
+    world_.run_for(1s);
+    ASSERT_THAT(worker_.jobs, IsEmpty());
+    ASSERT_FALSE(other.jobs.empty());
+    other.finish_attempt(other.jobs.begin()->first);
+  }
+  world_.run_for(1s);
+  EXPECT_EQ(get_batch(batch_id).succeeded_count(), 1);
+}
+
+TEST_F(JobTest, FailedScheduledBackupIsFollowedByAPrune) {
+  set_schedule("s", 300, 1);
+  for (int index = 0; index < 2; ++index) {
+    worker_.finish_attempt(wait_for_attempt().first, make_failed_result(ErrorCode::kNoSpace));
+  }
+  EXPECT_TRUE(wait_for_attempt().second.has_prune());
+}
+
+TEST_F(JobTest, RepeatedRunDoesNotBackASnapshotUpAgain) {
+  for (const char* request : {"change_tenant { name: 't' quota { snapshot_count: 1 } }",
+                              "create_volumes { names: 't/full' size_bytes: 4096 }",
+                              "create_snapshots { names { volume: 't/full' snapshot: 'a' } }",
+                              "change_schedules { set_schedule { name: 's' volumes: ['v0', "
+                              "'t/full'] interval_seconds: 300 "
+                              "keep_count: 1 repository: 'r' backup_keep_count: 1 } }"}) {
+    ASSERT_EQ(get_failure(request), "");
+  }
+  worker_.finish_attempt(wait_for_attempt().first);
+  finish_removal(wait_for_assignment());
+  ASSERT_EQ(get_failure("create_snapshots { names { volume: 'v0' snapshot: 'newer' } }"), "");
+  complete_backup("newer");
+  world_.run_for(2min);
+  EXPECT_THAT(worker_.jobs, IsEmpty());
+}
+
 TEST_F(JobTest, OversizedJobIsRefused) {
   complete_backup("a");
   std::string selections;

@@ -24,7 +24,7 @@ class BackupReader {
   static Result<BackupReader> open_backup(ObjectStore& store, const JobId& id);
 
   const Manifest& get_manifest() const { return manifest_; }
-  Result<> check_not_deleted() const { return lineage_.check_not_deleted(manifest_); }
+  Result<> check_inheritable() const { return lineage_.check_inheritable(manifest_); }
 
   // The snapshot's contents within `blocks`. The omitted blocks are zeros.
   std::unique_ptr<BlockSource> read_contents(Interval blocks) const;

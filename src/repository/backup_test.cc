@@ -136,6 +136,24 @@ TEST_P(LockedBackupTest, InheritsNoPackBehindADeleteMarker) {
   EXPECT_EQ(get_value(restore_image(*store_, {"a", 1})), image);
 }
 
+TEST_P(LockedBackupTest, LocksThePacksOfACopiedBase) {
+  const uint64_t lock_end = std::time(nullptr) + 3600;
+  const Image image{1, 2, 3, 4, 5};
+  const auto write_locked_backup = [&](ObjectStore& store, uint64_t number, const Image& base) {
+    BackupRequest request = make_request({"a", number}, number - 1, image.size());
+    request.header.retain_until_unix_seconds = lock_end;
+    return get_value(write_image(store, request, base, image));
+  };
+  MemoryStore original;
+  write_locked_backup(original, 1, {});
+  for (const auto& [key, contents] : original.objects) {
+    ASSERT_TRUE(is_success(store_->put_object(key, contents, 0)));
+  }
+  for (const PackReference& pack : list_packs(write_locked_backup(*store_, 2, image))) {
+    EXPECT_GE(get_value(store_->read_lock_end({pack.get_key("a")})), lock_end);
+  }
+}
+
 TEST_P(LockedBackupTest, SurvivesOverwritesAndDeletions) {
   const uint64_t now = std::time(nullptr);
   const std::vector<Image> images{{}, {1, 2, 3, 4, 5}, {1, 6, 3, 4, 5}, {1, 6, 3, 4, 7}};

@@ -1,5 +1,6 @@
 #include "repository/backup_writer.h"
 
+#include <algorithm>
 #include <array>
 #include <future>
 
@@ -38,7 +39,7 @@ Result<std::vector<Layer>> read_base_layers(const Lineage& lineage, const Backup
   if (!base) {
     return tl::unexpected(base.error());
   }
-  if (const Result<> present = lineage.check_not_deleted(*base); !present) {
+  if (const Result<> present = lineage.check_inheritable(*base); !present) {
     return tl::unexpected(present.error());
   }
   const SnapshotDescription& base_snapshot = base->header.snapshot;
@@ -73,8 +74,8 @@ class BackupWriter {
   Result<Manifest> write_objects(std::span<const Layer> base_layers, RunProducer changes) {
     const auto inherited = base_layers.first(count_inherited_layers(base_layers));
     manifest_.layers.assign(inherited.begin(), inherited.end());
-    Result<> result;
-    if (inherited.size() < base_layers.size()) {
+    Result<> result = extend_locks();
+    if (result && inherited.size() < base_layers.size()) {
       LayerReader merged = make_base_reader(base_layers.subspan(inherited.size()));
       const auto produce_runs = [&](RunConsumer consumer) {
         return consume_runs(merged, [&](const BlockRun& run) {
@@ -84,7 +85,6 @@ class BackupWriter {
       result = write_layer(produce_runs, inherited);
     }
     return result.and_then([&] { return write_layer(changes, base_layers); })
-        .and_then([&] { return extend_locks(); })
         .and_then([&] { return write_manifest(); })
         .map([&] { return std::move(manifest_); });
   }
@@ -179,15 +179,44 @@ class BackupWriter {
   // It must precede each other use of the store.
   Result<> finish_upload() { return upload_.valid() ? upload_.get() : Result<>(); }
 
+  // A copy of a bucket has the manifests' record of the locks, but not the locks.
+  Result<bool> are_recorded_locks_real() {
+    const auto layer =
+        std::ranges::find_if(manifest_.layers, [](const Layer& packs) { return !packs.empty(); });
+    if (request_.header.retain_until_unix_seconds == 0 || layer == manifest_.layers.end() ||
+        layer->front().retain_until_unix_seconds == 0) {
+      return true;
+    }
+    const PackReference& oldest = layer->front();
+    const Result<uint64_t> lock_end = store_.read_lock_end(lineage_.get_pack_id(oldest));
+    if (!lock_end && lock_end.error().code == ErrorCode::kUnavailable) {
+      return tl::unexpected(lock_end.error());
+    }
+    return lock_end.value_or(0) >= oldest.retain_until_unix_seconds;
+  }
+
   Result<> extend_locks() {
+    const Result<bool> trusts_manifest = are_recorded_locks_real();
+    if (!trusts_manifest) {
+      return tl::unexpected(trusts_manifest.error());
+    }
     Result<> result;
-    for (Layer& layer : manifest_.layers) {
-      for (PackReference& pack : layer) {
-        if (result && pack.retain_until_unix_seconds < request_.header.retain_until_unix_seconds) {
+    // The oldest pack comes last, so that its lock proves the others'.
+    for (auto layer = manifest_.layers.rbegin(); layer != manifest_.layers.rend(); ++layer) {
+      for (auto next = layer->rbegin(); next != layer->rend(); ++next) {
+        PackReference& pack = *next;
+        if (result && (!*trusts_manifest || pack.retain_until_unix_seconds <
+                                                request_.header.retain_until_unix_seconds)) {
           pack.retain_until_unix_seconds = get_pack_lock_end();
           result = store_.extend_lock(lineage_.get_pack_id(pack), get_pack_lock_end());
         }
       }
+    }
+    // A server can refuse to change the mode of a lock. A full backup needs no extension.
+    if (!result && (result.error().code == ErrorCode::kPermissionDenied ||
+                    result.error().code == ErrorCode::kFailedPrecondition)) {
+      return make_error(ErrorCode::kCorruption, "cannot lock a pack of the base: {}",
+                        result.error().message);
     }
     return result;
   }

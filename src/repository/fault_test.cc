@@ -274,6 +274,14 @@ TEST_F(FaultTest, ListingNeitherOmitsNorMisjudgesABackupAfterARefusedRequest) {
   }
 }
 
+TEST_F(FaultTest, BaseThatCannotBeLockedIsRefusedBeforeAnyUpload) {
+  BackupRequest request = make_request({"a", 4}, 3, 10);
+  request.header.retain_until_unix_seconds = 1000;
+  EXPECT_TRUE(is_error(write_image(store_, request, images_[3], Image(10, 7)),
+                       ErrorCode::kCorruption, "cannot lock"));
+  EXPECT_EQ(store_.objects, initial_store_.objects);
+}
+
 TEST_F(FaultTest, CopyOutlivesItsOriginal) {
   BackupRequest request = make_request({"a", 4}, 3, 10);
   request.header.snapshot.identity = "3";

@@ -221,7 +221,7 @@ Result<Manifest> Lineage::read_complete_manifest(uint64_t job_number) const {
   return manifest;
 }
 
-Result<> Lineage::check_not_deleted(const Manifest& manifest) const {
+Result<> Lineage::check_inheritable(const Manifest& manifest) const {
   std::vector<std::string> keys{format_object_key({manifest.header.id})};
   for (const Layer& layer : manifest.layers) {
     for (const PackReference& pack : layer) {
@@ -229,7 +229,11 @@ Result<> Lineage::check_not_deleted(const Manifest& manifest) const {
     }
   }
   for (const std::string& key : keys) {
-    if (objects_.at(key).versions.front().has_delete_marker) {
+    const ObjectInfo& object = objects_.at(key).versions.front();
+    if (object.is_archived) {
+      return make_error(ErrorCode::kCorruption, "{} is in an archive storage class", key);
+    }
+    if (object.has_delete_marker) {
       return make_error(ErrorCode::kCorruption,
                         "{} has a delete marker, so a lifecycle rule can remove it", key);
     }

@@ -60,8 +60,8 @@ class Lineage {
   // Also fails, with kCorruption, unless each of its packs is listed with the expected size.
   Result<Manifest> read_complete_manifest(uint64_t job_number) const;
   // Fails with kCorruption if an object of `manifest`, which is from read_complete_manifest(), is
-  // behind a delete marker. It is still readable, but a lifecycle rule may delete it at any time.
-  Result<> check_not_deleted(const Manifest& manifest) const;
+  // archived, or is behind a delete marker, where a lifecycle rule may delete it at any time.
+  Result<> check_inheritable(const Manifest& manifest) const;
   // `pack` is from read_complete_manifest().
   const ObjectId& get_pack_id(const PackReference& pack) const;
 

@@ -62,6 +62,8 @@ class MemoryStore final : public ObjectStore {
     return make_error(ErrorCode::kFailedPrecondition, "MemoryStore has no object lock");
   }
 
+  Result<uint64_t> read_lock_end(const ObjectId&) override { return 0; }
+
   std::map<std::string, std::string> objects;
   // Runs before each operation, after a write and within a listing. Its error is the operation's.
   std::function<Result<>()> hook;

@@ -64,6 +64,7 @@ class Pruner {
                           "cannot determine the packs of the remaining backup={}: {}",
                           format_job_id(id), manifest.error().message);
       }
+      ++summary_.remaining_backup_count;
       garbage_jobs.erase({id.number, id.number + 1});
       for (const Layer& layer : manifest->layers) {
         for (const PackReference& pack : layer) {

@@ -21,11 +21,12 @@ struct PruneOptions {
 struct PruneSummary {
   uint64_t deleted_object_count = 0;
   uint64_t deleted_bytes = 0;
-  // Deletions that an object lock or a permission refused. The next prune repeats them.
+  // Deletions that an object lock refused. The next prune repeats them.
   uint64_t refused_object_count = 0;
   std::string first_refusal;
   // Packs that no listed backup needs, and that are below PruneOptions.first_job_number.
   uint64_t deferred_object_count = 0;
+  uint64_t remaining_backup_count = 0;
   IntervalSet pruned_jobs;                 // Including those of earlier prunes.
   std::set<std::string> group_commit_ids;  // Of the removed backups.
 };

@@ -15,13 +15,20 @@ constexpr uint64_t kMarkerLockSeconds = 1800;
 Result<> run_kind(Attempt& attempt) {
   switch (attempt.get_job().kind_case()) {
     case proto::Job::kBackup:
-      return run_backup(attempt);
+      return reserve_prune_space(attempt.assignment.repository(), attempt.store).and_then([&] {
+        return run_backup(attempt);
+      });
     case proto::Job::kRestore:
       return run_restore(attempt);
     case proto::Job::kVerify:
       return run_verification(attempt);
     case proto::Job::kPrune:
-      return run_prune(attempt);
+      return run_prune(attempt).map_error([&](Error error) {
+        if (error.code == ErrorCode::kNoSpace && release_prune_space(attempt.store)) {
+          error.code = ErrorCode::kUnavailable;
+        }
+        return error;
+      });
     case proto::Job::kStandby:
       return run_standby_update(attempt);
     case proto::Job::kList:
@@ -59,10 +66,9 @@ void Attempt::add_warning(const std::string& message) {
 }
 
 Result<> run_job(Attempt& attempt) {
-  Result<> result =
-      (attempt.get_job().has_initialize() ? Result<>() : check_marker(attempt.store)).and_then([&] {
-        return run_kind(attempt);
-      });
+  Result<> result = attempt.get_job().has_initialize() ? Result<>() : check_marker(attempt.store);
+  attempt.result.set_is_repository_inaccessible(!result);
+  result = result.and_then([&] { return run_kind(attempt); });
   // A file server can replace its export with an empty directory, which has no backup to check.
   if (result && (attempt.get_job().has_backup() || attempt.get_job().has_verify())) {
     result = check_marker(attempt.store);

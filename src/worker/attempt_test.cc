@@ -124,6 +124,13 @@ TEST_F(AttemptTest, IdSelectsALostBackupButNoUnknownOne) {
   EXPECT_THAT(run_attempt().prune_selection().lineages().at(lineage_).numbers(), ElementsAre(2));
 }
 
+TEST_F(AttemptTest, IgnoredLockIsRefusedAndAnEmptyMarkerCounts) {
+  repository::MemoryStore store;
+  EXPECT_THAT(initialize_repository(store, 1000).error().message, HasSubstr("has ignored it"));
+  store.objects.begin()->second.clear();
+  EXPECT_TRUE(check_marker(store));
+}
+
 TEST_F(AttemptTest, VerificationSkipsNoBackupThatItsListingsOmit) {
   ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {}, 0));
   for (int complete_count = 0; complete_count < 3; ++complete_count) {
@@ -139,6 +146,14 @@ TEST_F(AttemptTest, VerificationReportsALostOlderManifest) {
   get_state().add_backup_job_numbers(1);
   store_.objects.erase(get_manifest_key(1));
   EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/1"));
+}
+
+TEST_F(AttemptTest, VerificationOfOneIdIgnoresTheDamageOfTheNewestBackup) {
+  store_.objects.at(get_manifest_key(3)).back() ^= 1;
+  proto::VerifyJob& job = *assignment_.mutable_job()->mutable_verify();
+  job.mutable_selection()->set_id(lineage_ + "/1");
+  job.add_expected_ids(lineage_ + "/3");
+  EXPECT_EQ(run_attempt().error(), "");
 }
 
 TEST_F(AttemptTest, VerificationReportsALostGroupCommit) {

@@ -65,7 +65,7 @@ Result<> reuse_base(Attempt& attempt, const proto::JobVolume& volume,
        header.snapshot.schedule == request.header.snapshot.schedule) &&
       header.retain_until_unix_seconds >= request.header.retain_until_unix_seconds) {
     (*attempt.result.mutable_backup_job_numbers())[volume.lineage()] = header.id.number;
-    return base->check_not_deleted();
+    return base->check_inheritable();
   }
   commit.members.push_back(request.header.id);
   return repository::copy_backup(attempt.store, request).map([](const repository::Manifest&) {});
@@ -123,6 +123,25 @@ Result<> back_up_volume(Attempt& attempt, const backup::Environment& environment
       });
 }
 
+// After one unusable base, so that a group does not need an attempt for each.
+void report_unusable_bases(Attempt& attempt, int first_index) {
+  for (int index = first_index; index < attempt.get_job().volumes_size(); ++index) {
+    const proto::JobVolume& volume = attempt.get_job().volumes(index);
+    if (volume.base_snapshot().empty()) {
+      continue;
+    }
+    const Result<> usable =
+        repository::Lineage::load_lineage(attempt.store, volume.lineage())
+            .and_then([&](const repository::Lineage& lineage) {
+              return lineage.read_complete_manifest(volume.base_job_number())
+                  .and_then([&](const auto& base) { return lineage.check_inheritable(base); });
+            });
+    if (!usable) {
+      handle_repository_error(attempt, volume, usable.error());
+    }
+  }
+}
+
 }  // namespace
 
 Result<> run_backup(Attempt& attempt) {
@@ -137,6 +156,9 @@ Result<> run_backup(Attempt& attempt) {
     Result<> result;
     for (int index = 0; result && index < volume_count; ++index) {
       result = back_up_volume(attempt, environment, index, commit);
+      if (!attempt.result.damaged_backup_ids().empty()) {
+        report_unusable_bases(attempt, index + 1);
+      }
     }
     return result && volume_count > 1 && !commit.members.empty()
                ? repository::commit_group(attempt.store, commit)

@@ -105,6 +105,7 @@ void report_summary(Attempt& attempt, const proto::JobVolume& volume,
   const proto::LineageState& state = attempt.get_lineage_state(volume.lineage());
   proto::JobResult::PrunedLineage& pruned =
       (*attempt.result.mutable_pruned_lineages())[volume.lineage()];
+  pruned.set_is_empty(summary.remaining_backup_count == 0);
   pruned.set_first_job_number(state.first_tracked_job_number());
   for (const uint64_t number : state.corrupt_job_numbers()) {
     if (summary.pruned_jobs.contains(number)) {

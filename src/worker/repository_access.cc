@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include <algorithm>
+#include <random>
 #include <string>
 #include <utility>
 
@@ -17,6 +19,8 @@ using repository::ObjectStore;
 
 constexpr const char* kMarkerKey = "steadydisk-repository";
 constexpr std::string_view kMarkerContents = "steadydisk backups. Do not change these files.\n";
+constexpr const char* kReserveKey = "steadydisk-reserve";
+constexpr size_t kReserveBytes = 256 << 10;
 constexpr std::string_view kFileScheme = "file://";
 constexpr std::string_view kS3Scheme = "s3://";
 
@@ -55,12 +59,25 @@ Result<std::unique_ptr<ObjectStore>> open_bucket(const proto::Repository& reposi
   });
 }
 
-Result<bool> has_marker(ObjectStore& store) {
-  const Result<std::string> first_byte = store.get_object({kMarkerKey, ""}, {0, 1});
-  if (!first_byte && first_byte.error().code != ErrorCode::kNotFound) {
-    return tl::unexpected(first_byte.error());
+Result<bool> has_object(ObjectStore& store, const std::string& key) {
+  const Result<std::string> first_byte = store.get_object({key, ""}, {0, 1});
+  if (first_byte || first_byte.error().code == ErrorCode::kCorruption) {  // It may be empty.
+    return true;
   }
-  return first_byte.has_value();
+  return first_byte.error().code == ErrorCode::kNotFound ? Result<bool>(false)
+                                                         : tl::unexpected(first_byte.error());
+}
+
+// Some servers accept the headers of a lock, and ignore them.
+Result<> check_marker_lock(ObjectStore& store, uint64_t lock_end_unix_seconds) {
+  const Result<uint64_t> stored_end =
+      lock_end_unix_seconds == 0 ? 0 : store.read_lock_end({kMarkerKey, ""});
+  if (stored_end && *stored_end >= lock_end_unix_seconds) {
+    return {};
+  }
+  return make_error(stored_end ? ErrorCode::kFailedPrecondition : stored_end.error().code,
+                    "the server does not confirm the object lock of {}: {}", kMarkerKey,
+                    stored_end ? "it has ignored it" : stored_end.error().message);
 }
 
 }  // namespace
@@ -88,18 +105,35 @@ Result<std::unique_ptr<ObjectStore>> open_store(
 }
 
 Result<bool> initialize_repository(ObjectStore& store, uint64_t lock_end_unix_seconds) {
-  return has_marker(store).and_then([&](bool exists) {
+  return has_object(store, kMarkerKey).and_then([&](bool exists) {
     // A locked marker proves that the bucket has object lock.
     const Result<> written =
         exists && lock_end_unix_seconds == 0
             ? Result<>()
             : store.put_object(kMarkerKey, kMarkerContents, lock_end_unix_seconds);
-    return written.map([&] { return !exists; });
+    return written.and_then([&] { return check_marker_lock(store, lock_end_unix_seconds); })
+        .map([&] { return !exists; });
   });
 }
 
+Result<> reserve_prune_space(const proto::Repository& repository, ObjectStore& store) {
+  if (!repository.url().starts_with(kFileScheme) || has_object(store, kReserveKey).value_or(true)) {
+    return {};
+  }
+  // A file system may compress.
+  std::string contents(kReserveBytes, '\0');
+  std::ranges::generate(contents, std::minstd_rand(kReserveBytes));
+  const Result<> written = store.put_object(kReserveKey, contents, 0);
+  // Another job may be writing it.
+  return written || written.error().code == ErrorCode::kNoSpace ? written : Result<>();
+}
+
+bool release_prune_space(ObjectStore& store) {
+  return has_object(store, kReserveKey).value_or(false) && store.delete_object({kReserveKey, ""});
+}
+
 Result<> check_marker(ObjectStore& store) {
-  return has_marker(store).and_then([](bool exists) -> Result<> {
+  return has_object(store, kMarkerKey).and_then([](bool exists) -> Result<> {
     if (exists) {
       return {};
     }

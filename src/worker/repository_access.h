@@ -19,4 +19,9 @@ Result<bool> initialize_repository(repository::ObjectStore& store, uint64_t lock
 // Fails with kFailedPrecondition without the marker, as at an empty mount point.
 Result<> check_marker(repository::ObjectStore& store);
 
+// A prune writes tombstones before it deletes anything. So a directory has a file whose space no
+// backup can take. The release returns true if it has deleted that file.
+Result<> reserve_prune_space(const proto::Repository& repository, repository::ObjectStore& store);
+bool release_prune_space(repository::ObjectStore& store);
+
 }  // namespace steadydisk::worker

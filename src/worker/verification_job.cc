@@ -23,7 +23,7 @@ Result<> read_backup(Attempt& attempt, const repository::BackupHeader& header, s
   };
   return repository::BackupReader::open_backup(attempt.store, header.id)
       .and_then([&](const repository::BackupReader& reader) {
-        if (const Result<> present = reader.check_not_deleted(); !present) {
+        if (const Result<> present = reader.check_inheritable(); !present) {
           attempt.add_warning(fmt::format("backup {} is at risk: {}",
                                           repository::format_job_id(header.id),
                                           present.error().message));
@@ -127,16 +127,20 @@ Result<> run_verification(Attempt& attempt) {
     record_damage(id, pruned.error());
     return {};
   };
-  std::set<std::string> missing_ids = list_succeeded_ids(attempt);
+  const std::set<std::string> succeeded_ids = list_succeeded_ids(attempt);
+  std::set<std::string> missing_ids = succeeded_ids;
   if (selects_whole_lineages(job.selection())) {
     add_unlisted_ids(*lineages, missing_ids);
   }
   for (const repository::BackupHeader& header : all_backups->backups) {
     missing_ids.erase(repository::format_job_id(header.id));
   }
+  for (const repository::UnusableBackup& backup : all_backups->unusable_backups) {
+    missing_ids.erase(repository::format_job_id(backup.id));
+  }
   for (const repository::UnusableBackup& backup : listing.unusable_backups) {
-    const std::string id = repository::format_job_id(backup.id);
-    if (missing_ids.erase(id) > 0 || !is_uncommitted(backup) || !backup.header) {
+    if (succeeded_ids.contains(repository::format_job_id(backup.id)) || !is_uncommitted(backup) ||
+        !backup.header) {
       record_damage(backup.id, backup.error);
     } else if (has_usable_copy(*backup.header, *all_backups)) {
       continue;

@@ -19,6 +19,7 @@ proto::JobResult run_attempt(const WorkerOptions& options, const proto::JobAssig
     return thread.access_cluster(assignment.attempt_id(), action);
   };
   proto::JobResult result;
+  result.set_is_repository_inaccessible(true);  // Unless the store opens.
   const Result<> status =
       open_store(assignment.repository(), options.credentials_directory)
           .and_then([&](const std::unique_ptr<repository::ObjectStore>& store) {

@@ -241,6 +241,44 @@ def test_full_or_unmounted_repository_loses_nothing(source_cluster, tmp_path):
     assert list(mount_point.iterdir()) == []
 
 
+def test_directory_without_a_free_block_can_be_pruned(source_cluster: Cluster,
+                                                      tmp_path: Path) -> None:
+    if run_program("mount", "-t", "tmpfs", "-o", "size=2m", "tmpfs", tmp_path,
+                   check=False).returncode != 0:
+        pytest.skip("mounting a tmpfs needs root")
+    try:
+        repository = Repository(source_cluster, tmp_path)
+        repository.write_range(0, MIB)
+        repository.take_snapshot("first")
+        repository.create_backup("first")
+        with pytest.raises(OSError, match="No space"):
+            (tmp_path / "other-file").write_bytes(bytes(2 * MIB))
+        repository.run_backup("prune", f"{repository.name}@first")
+        assert repository.list_files("pack") == []
+    finally:
+        run_program("umount", tmp_path)
+
+
+def test_added_again_repository_prunes_the_backups_of_a_deleted_volume(
+        repository: Repository) -> None:
+    cluster, name = repository.cluster, repository.name
+    repository.take_snapshot("first")
+    repository.create_backup("first")
+    cluster.run_command("snapshot", "delete", f"{name}@first")
+    cluster.run_command("volume", "detach", name)
+    cluster.run_command("volume", "delete", name)
+    cluster.run_command("repository", "remove", name)
+    repository.add_to(cluster)
+    repository.run_backup("prune", f"{name}@first")
+    assert repository.list_snapshots() == []
+
+    # The empty lineage does not make the name ambiguous.
+    cluster.run_command("volume", "create", name, "--size", MIB)
+    repository.take_snapshot("second")
+    repository.create_backup("second")
+    assert repository.run_backup("prune", f"{name}@second")["totals"]["backup_count"] == 1
+
+
 def test_bad_arguments_change_nothing(repository, tmp_path):
     cluster, name = repository.cluster, repository.name
     for arguments, fragment in [
@@ -422,6 +460,28 @@ def test_consistency_group_is_visible_and_restored_as_one_cut(repository, shared
     assert_job_failure(repository.try_backup("verify", volumes[0]), "is not committed")
     repository.run_backup("create", "--consistency-group", group, "second")
     assert [backup["volume"] for backup in repository.run_backup("list")] == volumes
+
+
+def test_group_recovers_from_lost_bases_and_its_partial_restore_fails(
+        repository: Repository, shared_cluster: Cluster) -> None:
+    cluster, group = repository.cluster, repository.name
+    volumes = [f"{group}-{index}" for index in range(11)]  # More than a job has attempts.
+    cluster.run_command("volume", "create", *volumes, "--size", MIB, "--consistency-group", group)
+    for snapshot in ("first", "second"):
+        for path in repository.list_files("manifest"):
+            path.write_bytes(b"corrupt")
+        cluster.run_command("snapshot", "create", "--consistency-group", group, snapshot)
+        repository.run_backup("create", "--consistency-group", group, snapshot)
+    for path in repository.list_files("manifest"):
+        if path.read_bytes() == b"corrupt":
+            path.unlink()
+    removed_id = repository.run_backup("list", volumes[0])[0]["id"]
+    shutil.rmtree(repository.directory / "lineages" / removed_id.split("/")[0])
+
+    repository.add_to(shared_cluster)
+    assert_job_failure(shared_cluster.run_command(
+        "backup", "restore", "--all", "second", "--repository", group, check=False),
+        "has 10 of its 11 volumes")
 
 
 def test_catalog_restore_pauses_pruning_and_reissues_no_job_number(cluster, tmp_path):

@@ -13,7 +13,10 @@ constexpr Duration kAttemptTimeout = 15 * kWorkerHeartbeatInterval;
 // A running worker has reconnected by then, and a killed one's jobs should not wait longer.
 constexpr Duration kReconnectTimeout = 3 * kWorkerHeartbeatInterval;
 constexpr Duration kStepInterval = 100ms;
-constexpr Duration kDeferralDelay = 200ms;
+constexpr Duration kUnsupportedJobDelay = 1s;
+constexpr Duration kAvoidanceDuration = 1min;
+// Bounds a step's work while the jobs wait for particular workers.
+constexpr size_t kMaxSkippedJobCount = 256;
 
 }  // namespace
 
@@ -26,7 +29,11 @@ void JobDispatcher::load_records(const CatalogContents& contents) {
 
 void JobDispatcher::handle_heartbeat(ConnectionId id, const proto::WorkerHeartbeat& heartbeat) {
   const Instant now = context_.leader.get_time();
-  workers_[id] = {heartbeat.name(), heartbeat.slot_count(), now, heartbeat.supports_prune_stages()};
+  Worker& worker = workers_[id];
+  worker.name = heartbeat.name();
+  worker.slot_count = heartbeat.slot_count();
+  worker.heartbeat_time = now;
+  worker.supports_prune_stages = heartbeat.supports_prune_stages();
   proto::FromManager reply;
   for (const proto::WorkerHeartbeat::Attempt& attempt : heartbeat.attempts()) {
     JobEntry* entry = context_.queue.find_attempt(attempt.id());
@@ -38,7 +45,8 @@ void JobDispatcher::handle_heartbeat(ConnectionId id, const proto::WorkerHeartbe
       continue;
     }
     if (is_current) {
-      finish_attempt(context_, *entry, attempt.result());
+      finish_attempt(context_, *entry,
+                     record_access(worker, entry->record.job(), attempt.result()));
     }
     reply.mutable_worker_update()->add_released_attempt_ids(attempt.id());
   }
@@ -119,34 +127,66 @@ std::string JobDispatcher::find_missing_support(const Worker& worker, const prot
              : "";
 }
 
+bool JobDispatcher::is_avoided(const Worker& worker, const proto::Job& job) const {
+  const auto end_time = worker.avoidance_end_times.find(job.repository());
+  return end_time != worker.avoidance_end_times.end() &&
+         end_time->second > context_.leader.get_time();
+}
+
+proto::JobResult JobDispatcher::record_access(Worker& worker, const proto::Job& job,
+                                              proto::JobResult result) {
+  if (!result.is_repository_inaccessible() || job.has_initialize()) {
+    worker.avoidance_end_times.erase(job.repository());
+    return result;
+  }
+  worker.avoidance_end_times[job.repository()] = context_.leader.get_time() + kAvoidanceDuration;
+  if (is_durable(job) && std::ranges::any_of(workers_, [&](const auto& other) {
+        return !is_avoided(other.second, job) && !is_silent(other.second);
+      })) {
+    result.set_error_code(static_cast<uint32_t>(ErrorCode::kUnavailable));
+  }
+  return result;
+}
+
+bool JobDispatcher::is_silent(const Worker& worker) const {
+  return context_.leader.get_time() - worker.heartbeat_time > kReconnectTimeout;
+}
+
 void JobDispatcher::dispatch_jobs(bool selects_queries) {
   const auto count_free_slots = [&](const auto& item) -> size_t {
     const Worker& worker = item.second;
     const size_t limit =
         selects_queries ? std::min(kQuerySlotCount, worker.slot_count) : worker.slot_count;
     const size_t used_count = selects_queries ? worker.query_count : worker.job_count;
-    const bool is_silent = context_.leader.get_time() - worker.heartbeat_time > kReconnectTimeout;
-    return is_silent ? 0 : limit - std::min(limit, used_count);
+    return is_silent(worker) ? 0 : limit - std::min(limit, used_count);
   };
-  while (!workers_.empty() &&
+  std::vector<JobEntry*> skipped_entries;
+  while (skipped_entries.size() < kMaxSkippedJobCount &&
          context_.leader.state.get_writer().get_backlog() < CatalogWriter::kMaxRoutineBacklog) {
     JobEntry* entry = std::ranges::any_of(workers_, count_free_slots)
                           ? context_.queue.take_ready_job(selects_queries)
                           : nullptr;
     if (entry == nullptr) {
-      return;
+      break;
     }
     const auto rank_worker = [&](const auto& item) {
-      return std::tuple(find_missing_support(item.second, entry->record.job()).empty(),
+      const proto::Job& job = entry->record.job();
+      return std::tuple(find_missing_support(item.second, job).empty(), !is_silent(item.second),
+                        item.second.slot_count > 0 && !is_avoided(item.second, job),
                         count_free_slots(item));
     };
     auto& selected = *std::ranges::max_element(workers_, {}, rank_worker);
     entry->wait_reason = find_missing_support(selected.second, entry->record.job());
-    if (!entry->wait_reason.empty() || count_free_slots(selected) == 0) {
-      context_.queue.defer_job(*entry, kDeferralDelay);
+    if (!entry->wait_reason.empty()) {
+      context_.queue.defer_job(*entry, kUnsupportedJobDelay);
+    } else if (count_free_slots(selected) == 0) {
+      skipped_entries.push_back(entry);
     } else if (assign_job(*entry, selected.first, selected.second)) {
       ++(selects_queries ? selected.second.query_count : selected.second.job_count);
     }
+  }
+  for (JobEntry* entry : skipped_entries) {
+    context_.queue.defer_job(*entry, 0s);
   }
 }
 

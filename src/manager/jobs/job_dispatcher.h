@@ -31,6 +31,8 @@ class JobDispatcher {
     size_t slot_count = 0;
     Instant heartbeat_time;
     bool supports_prune_stages = false;
+    // By repository that it could not access: until when the other workers are preferred.
+    std::map<std::string, Instant> avoidance_end_times;
     // Recounted for each dispatch.
     size_t job_count = 0;
     size_t query_count = 0;
@@ -38,6 +40,11 @@ class JobDispatcher {
 
   // Why `worker` cannot run `job`, or empty.
   static std::string find_missing_support(const Worker& worker, const proto::Job& job);
+
+  bool is_silent(const Worker& worker) const;
+  bool is_avoided(const Worker& worker, const proto::Job& job) const;
+  // Makes the error transient if it may concern only `worker`.
+  proto::JobResult record_access(Worker& worker, const proto::Job& job, proto::JobResult result);
 
   void run_step();
   void expire_attempts();

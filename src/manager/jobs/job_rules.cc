@@ -57,9 +57,12 @@ Result<> prepare_volume(JobContext& context, const proto::Job& job, uint64_t att
     return make_error(ErrorCode::kNotFound, "snapshot '{}@{}' has been deleted", volume.name(),
                       volume.snapshot());
   }
-  if (lineage->first_tracked_attempt_id() == 0) {
+  if (lineage->first_tracked_attempt_id() == 0 || (lineage->is_empty() && job.has_backup())) {
     proto::LineageRecord changed = *lineage;
-    changed.set_first_tracked_attempt_id(attempt_id);
+    changed.clear_is_empty();
+    if (changed.first_tracked_attempt_id() == 0) {
+      changed.set_first_tracked_attempt_id(attempt_id);
+    }
     context.repositories.save_lineage(changed);
   }
   const proto::LineageRecord::Backup& newest = lineage->newest_backup();
@@ -327,7 +330,8 @@ void finish_attempt(JobContext& context, JobEntry& entry, proto::JobResult resul
     context.queue.continue_job(entry);
     return;
   }
-  if (status && job.has_backup() && !job.schedule().empty()) {
+  // After a failure, the prune deletes the attempt's packs.
+  if (job.has_backup() && !job.schedule().empty() && !result.is_repository_inaccessible()) {
     submit_job(context, make_retention_job(job), /*batch_id=*/0);
   }
   if (!status) {

@@ -38,6 +38,7 @@ bool is_tracking_current(const proto::LineageRecord& lineage, const proto::Clust
 
 void restart_tracking(proto::LineageRecord& lineage, int64_t unix_seconds) {
   lineage.clear_first_tracked_attempt_id();
+  lineage.clear_is_empty();
   lineage.set_tracking_start_unix_seconds(unix_seconds);
   record_backup(lineage, lineage.newest_backup().job_number());
 }
@@ -53,6 +54,7 @@ void record_corrupt_backup(proto::LineageRecord& lineage, uint64_t job_number) {
 void record_prune(proto::LineageRecord& lineage, uint64_t job_number,
                   const proto::JobResult::PrunedLineage& pruned) {
   lineage.set_prune_job_number(job_number);
+  lineage.set_is_empty(pruned.is_empty());
   erase_numbers(*lineage.mutable_backup_job_numbers(), [&](uint64_t number) {
     return number >= pruned.first_job_number() && number < job_number;
   });

@@ -103,12 +103,31 @@ void RepositoryTable::add_lineage(const std::string& repository,
       existing != nullptr && existing->volume() == volume.name()) {
     return;
   }
+  create_lineage(repository, volume.name(), volume.id());
+}
+
+void RepositoryTable::adopt_lineages(const std::string& repository, const proto::BackupPage& page) {
+  for (const auto* backups : {&page.backups(), &page.unusable_backups()}) {
+    for (const proto::BackupInfo& backup : *backups) {
+      const std::string name = split_backup_id(backup.id()).first;
+      const VolumeId volume_id = get_lineage_volume_id(name);
+      if (entries_.contains(repository) && volume_id != 0 &&
+          name == make_lineage_name(backup.volume(), context_.state.get_cluster_id(), volume_id) &&
+          find_lineage(repository, volume_id) == nullptr) {
+        create_lineage(repository, backup.volume(), volume_id);
+      }
+    }
+  }
+}
+
+void RepositoryTable::create_lineage(const std::string& repository, const std::string& volume_name,
+                                     VolumeId volume_id) {
   proto::LineageRecord lineage;
   lineage.set_repository(repository);
-  lineage.set_volume_id(volume.id());
-  lineage.set_volume(volume.name());
+  lineage.set_volume_id(volume_id);
+  lineage.set_volume(volume_name);
   // The name is derived, so a lineage whose record was lost gets its owner back.
-  lineage.set_name(make_lineage_name(volume.name(), context_.state.get_cluster_id(), volume.id()));
+  lineage.set_name(make_lineage_name(volume_name, context_.state.get_cluster_id(), volume_id));
   lineage.set_created_unix_seconds(context_.get_unix_seconds());
   restart_tracking(lineage, context_.get_unix_seconds());
   save_lineage(lineage);

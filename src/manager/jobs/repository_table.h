@@ -32,12 +32,18 @@ class RepositoryTable {
   // Does nothing if the lineage exists.
   void add_lineage(const std::string& repository, const proto::VolumeRecord& volume);
   void save_lineage(const proto::LineageRecord& lineage);
+  // Adds the listed lineages of this cluster whose records have been lost, so that they can be
+  // pruned.
+  void adopt_lineages(const std::string& repository, const proto::BackupPage& page);
 
   const proto::LineageRecord* find_lineage(const std::string& repository, VolumeId volume_id) const;
   // True if the next backup to some repository would send the changes since `snapshot`.
   bool is_base_snapshot(const proto::SnapshotRecord& snapshot) const;
 
  private:
+  void create_lineage(const std::string& repository, const std::string& volume_name,
+                      VolumeId volume_id);
+
   const LeaderContext& context_;
   std::map<std::string, Entry> entries_;
 };

@@ -117,8 +117,17 @@ Result<Jobs> plan_prunes(const RepositoryTable::Entry& repository,
   // By the volume's name, by "LINEAGE/", with which a backup's id starts, and by "" for all.
   std::multimap<std::string, const proto::LineageRecord*> lineages;
   for (const auto& [volume_id, lineage] : repository.lineages) {
-    for (const std::string& key : {lineage.volume(), lineage.name() + "/", std::string()}) {
+    for (const std::string& key : {lineage.name() + "/", std::string()}) {
       lineages.emplace(key, &lineage);
+    }
+    if (!lineage.is_empty()) {
+      lineages.emplace(lineage.volume(), &lineage);
+    }
+  }
+  // A lineage without backups makes no name ambiguous.
+  for (const auto& [volume_id, lineage] : repository.lineages) {
+    if (!lineages.contains(lineage.volume())) {
+      lineages.emplace(lineage.volume(), &lineage);
     }
   }
   Jobs jobs;

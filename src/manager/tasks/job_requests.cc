@@ -61,10 +61,11 @@ class QueryTask final : public AdminTask {
       return std::nullopt;
     }
     page_ = result_->page();
+    RepositoryTable& table = context_.jobs->repositories;
+    table.adopt_lineages(job_.repository(), page_);
     if (Result<> status = get_job_status(*result_); !status || !job_.has_initialize()) {
       return status;
     }
-    RepositoryTable& table = context_.jobs->repositories;
     return table.add_repository(job_.initialize().repository()).map([&] {
       if (result_->has_created_marker()) {
         table.forget_expected_objects(job_.repository());

@@ -55,6 +55,8 @@ class DirectoryStore final : public ObjectStore {
     return make_lock_error(id.key);
   }
 
+  Result<uint64_t> read_lock_end(const ObjectId& /*id*/) override { return 0; }
+
  private:
   // The result of `operation` counts only if the root was the same directory before and after it.
   // An open descriptor would ensure that too, but would keep the file system from being unmounted.
@@ -196,6 +198,14 @@ class DirectoryStore final : public ObjectStore {
       struct stat status {};
       if (lstat(entry->path().c_str(), &status) != 0 && errno != ENOENT) {
         return make_system_error(errno, "examine", entry->path().string());
+      }
+      // Writers follow a link in place of a lineage's directory. The depth limit excludes cycles.
+      if (struct stat target{}; S_ISLNK(status.st_mode) && std::ranges::count(key, '/') < 2) {
+        if (stat(entry->path().c_str(), &target) != 0) {
+          return make_error(ErrorCode::kFailedPrecondition, "cannot follow the link {}: {}",
+                            entry->path().string(), std::generic_category().message(errno));
+        }
+        status = S_ISDIR(target.st_mode) ? target : status;
       }
       if (S_ISREG(status.st_mode)) {
         objects.push_back({{key, ""}, static_cast<uint64_t>(status.st_size)});

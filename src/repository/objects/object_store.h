@@ -21,6 +21,7 @@ struct ObjectInfo {
   ObjectId id;
   uint64_t size_bytes = 0;
   bool has_delete_marker = false;  // As the newest version of its key.
+  bool is_archived = false;        // Its storage class refuses reads until it has been retrieved.
 
   bool operator==(const ObjectInfo&) const = default;
 };
@@ -52,11 +53,13 @@ class ObjectStore {
   virtual Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) = 0;
 
   // `id` comes from list_objects(). Succeeds if the version is already absent, and fails with
-  // kPermissionDenied while it is locked.
+  // kPermissionDenied exactly if it is locked.
   virtual Result<> delete_object(const ObjectId& id) = 0;
 
   // Locks the version until at least `retain_until_unix_seconds`. It never shortens a lock.
   virtual Result<> extend_lock(const ObjectId& id, uint64_t retain_until_unix_seconds) = 0;
+  // The end of the version's lock in Unix seconds, or zero.
+  virtual Result<uint64_t> read_lock_end(const ObjectId& id) = 0;
 };
 
 }  // namespace steadydisk::repository

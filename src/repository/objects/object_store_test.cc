@@ -158,6 +158,19 @@ TEST(DirectoryStoreTest, NeitherReadsNorWritesAReplacedRoot) {
   EXPECT_TRUE(std::filesystem::is_empty(root));
 }
 
+TEST(DirectoryStoreTest, ListsWhatItHasWrittenThroughALink) {
+  const TemporaryDirectory directory;
+  const TemporaryDirectory other;
+  const auto store = make_directory_store(directory.get_path());
+  ASSERT_TRUE(is_success(store->put_object("a/first/1", "x", 0)));
+  std::filesystem::create_directory_symlink(other.get_path(), directory.get_path() / "a/second");
+  std::filesystem::create_directory_symlink(".", other.get_path() / "cycle");
+  ASSERT_TRUE(is_success(store->put_object("a/second/1", "x", 0)));
+  EXPECT_THAT(list_keys(*store, "a/"), ElementsAre("a/first/1", "a/second/1"));
+  std::filesystem::create_directory_symlink("absent", directory.get_path() / "a/third");
+  EXPECT_TRUE(is_error(store->list_objects("a/"), ErrorCode::kFailedPrecondition, "third"));
+}
+
 TEST(DirectoryStoreTest, IgnoresSpecialFilesAndNeverOverwrites) {
   const TemporaryDirectory directory;
   const auto store = make_directory_store(directory.get_path());

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "posix/descriptor.h"
+#include "repository/objects/s3_xml.h"
 #include "repository/objects/store_fixture.h"
 
 namespace steadydisk::repository {
@@ -79,6 +80,23 @@ TEST_F(S3ClientTest, DoesNotRetryPermanentFailures) {
                                      {301, ErrorCode::kFailedPrecondition}}) {
     EXPECT_TRUE(is_error(read_range({make_reply(status, "<html>")}), code, "attempt_count=1"));
   }
+}
+
+TEST_F(S3ClientTest, DistinguishesALockFromAMissingPermission) {
+  const std::string denied = make_reply(403, "<Error><Code>AccessDenied</Code></Error>");
+  const std::string retention = make_reply(200, format_retention(2'000'000'000));
+  EXPECT_TRUE(is_error(serve_replies({denied, retention})->delete_object({"a"}),
+                       ErrorCode::kPermissionDenied, "DELETE"));
+  EXPECT_TRUE(is_error(serve_replies({denied, denied})->delete_object({"a"}),
+                       ErrorCode::kFailedPrecondition, "s3:DeleteObjectVersion"));
+}
+
+TEST_F(S3ClientTest, ListsTheArchiveStorageClasses) {
+  const std::string reply = make_reply(
+      200,
+      "<ListVersionsResult><IsTruncated>false</IsTruncated><Version><Key>a</Key><Size>1</Size>"
+      "<StorageClass>GLACIER</StorageClass></Version></ListVersionsResult>");
+  EXPECT_TRUE(get_value(serve_replies({reply})->list_objects("")).at(0).is_archived);
 }
 
 TEST_F(S3ClientTest, EndsAStalledAttempt) {

@@ -1,5 +1,8 @@
 #include "repository/objects/s3_store.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <set>
 
@@ -84,7 +87,12 @@ class S3Store final : public ObjectStore {
 
   Result<> delete_object(const ObjectId& id) override {
     const Result<> result = discard_body(send_object_request(id, {.method = "DELETE"}));
-    return result || result.error().code == ErrorCode::kNotFound ? Result<>() : result;
+    if (result || result.error().code == ErrorCode::kNotFound) {
+      return {};
+    }
+    return result.error().code == ErrorCode::kPermissionDenied
+               ? classify_refusal(id, result.error())
+               : result;
   }
 
   Result<> extend_lock(const ObjectId& id, uint64_t retain_until_unix_seconds) override {
@@ -93,16 +101,41 @@ class S3Store final : public ObjectStore {
         send_object_request(id, {.method = "PUT", .query = {{"retention", ""}}, .body = body}));
     // Servers refuse to shorten a lock, each with a different error.
     if (!result && result.error().code != ErrorCode::kUnavailable) {
-      const Result<std::string> retention =
-          send_object_request(id, {.method = "GET", .query = {{"retention", ""}}});
-      if (retention && parse_retention(*retention) >= retain_until_unix_seconds) {
+      if (read_lock_end(id).value_or(0) >= retain_until_unix_seconds) {
         return {};
       }
     }
     return result;
   }
 
+  Result<uint64_t> read_lock_end(const ObjectId& id) override {
+    return read_retention(id).map(parse_retention);
+  }
+
  private:
+  Result<std::string> read_retention(const ObjectId& id) {
+    return send_object_request(id, {.method = "GET", .query = {{"retention", ""}}});
+  }
+
+  // A lock and a missing permission can have the same status and code.
+  Result<> classify_refusal(const ObjectId& id, const Error& refusal) {
+    const std::string message = absl::AsciiStrToLower(refusal.message);
+    if (absl::StrContains(message, "worm protected") || absl::StrContains(message, "object lock")) {
+      return tl::unexpected(refusal);
+    }
+    const Result<std::string> retention = read_retention(id);
+    if (!retention && retention.error().code == ErrorCode::kUnavailable) {
+      return tl::unexpected(retention.error());
+    }
+    if (retention && absl::StrContains(*retention, "<RetainUntilDate>")) {
+      return tl::unexpected(refusal);
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a prune needs the permissions s3:DeleteObjectVersion and "
+                      "s3:GetObjectRetention: {}",
+                      refusal.message);
+  }
+
   static Result<> discard_body(const Result<std::string>& reply) {
     return reply ? Result<>() : tl::unexpected(reply.error());
   }

@@ -40,6 +40,8 @@ Result<VersionPage> parse_version_page(std::string_view xml) {
   for (const pugi::xml_node& version : root.children("Version")) {
     ObjectInfo& object = page.versions.emplace_back();
     object.id = {version.child_value("Key"), version.child_value("VersionId")};
+    const std::string_view storage_class = version.child_value("StorageClass");
+    object.is_archived = storage_class == "GLACIER" || storage_class == "DEEP_ARCHIVE";
     if (object.id.key.empty()) {
       return make_listing_error("Key");
     }
