@@ -15,7 +15,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 | The manager assigns jobs in replies to heartbeats | Workers poll with administrative requests | Each such request commits to etcd and is audited, even when idle. |
 | An attempt is in the catalog, and outlives its leader | Requeue at a failover | A backup cannot resume, so a failover would repeat every running transfer. |
 | A listing is a job too | The command reads the repository | Only workers then need credentials and mounts, and the API gets the same answer. |
-| The catalog has only each lineage's newest backup | A record for each backup | 12,000 records instead of 360,000, and no second list that can disagree. So a lost older manifest goes unnoticed. |
+| The catalog has only each lineage's newest backup | A record for each backup | 12,000 records instead of 360,000, and no second list that can disagree. That proved [too little](bug-prune-trusts-listing.md). |
 | A lineage is named HASH-CLUSTER-VOLUME, with the hash of the volume's name | A random name | A restore in a new cluster needs one listing. Two digits of the hash give 256 shards for pages and verification. A restored catalog derives the same names. |
 | A worker's request names its attempt, and gets tickets for that job's volumes | The role `backup`, plus imports | A worker that could import could overwrite every detached volume. The check also stops a cancelled transfer. |
 | Jobs run by deadline: a schedule's is its interval | First in, first out | A nightly run of 12,000 would delay a 20-second schedule. Nothing is preempted, so long jobs can still fill all slots. |

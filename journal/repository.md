@@ -17,7 +17,7 @@ directory or an S3 bucket. It is a blocking library, which [workers](backup-jobs
 | A listing is always ListObjectVersions | ListObjectsV2 for unversioned buckets | One path. A server without that call is unsupported. |
 | A missing root or bucket is not `kNotFound` | | An unmounted directory must not look like an empty repository. An empty mount point lacks the marker. |
 
-The store must list every object whose write has completed. The tests run MinIO 2025.01.20. The contract tests for a bucket with
+The store should list every object whose write has completed. The tests run MinIO 2025.01.20. The contract tests for a bucket with
 object lock also passed once with SeaweedFS. radosgw and AWS have not been tried.
 
 ## Formats
@@ -74,7 +74,7 @@ A backup writes its packs and its manifest, and then lists. It reports success o
 
 A prune:
 1. writes a tombstone for the backups that it removes;
-2. lists, stops if a newer job has an object, and reads every remaining manifest;
+2. lists, stops if a newer job has an object or [an expected one is missing](bug-prune-trusts-listing.md), and reads every remaining manifest;
 3. writes a tombstone for every older job except those backups;
 4. lists again, and stops if a newer job has an object or its own first tombstone is gone;
 5. deletes manifests, unneeded packs and older tombstones, in this order.
@@ -98,12 +98,12 @@ a manifest on its own: an uncommitted member looks like one whose commit object 
 
 ## Object lock
 
-A backup extends the lock of each inherited pack before it writes its manifest. It adds a margin, and records the result in the pack's
+A backup extends the lock of each inherited pack before its first upload. It adds a margin, and records the result in the pack's
 reference, so a pack costs one request for each margin instead of one for each backup. Tombstones are not locked.
 
 ## Limits
 
 - A failed attempt starts again from its first block. A backup uploads one pack at a time.
 - Whoever can write to the bucket can hide a locked backup with a tombstone. Its objects remain, but no reader can ignore tombstones yet.
-- A prune needs space for its tombstones, so it fails in a completely full store.
+- A prune needs space for its tombstones, so it fails in a completely full bucket. A directory has a reserve.
 - An incremental backup inherits damage inside a pack of its base. Only a verification or a compaction finds that.

@@ -1,0 +1,19 @@
+# Verification skipped backups that only looked uncommitted
+
+**Found by** two independent testers (models) of backups.
+
+**How it showed.** After one 404 from a proxy, `verify` skipped a corrupt backup. After the loss of an older group
+commit, it succeeded although no member could be restored.
+
+**Cause.** An unclassified 4xx had the error code of an uncommitted backup, and every such backup was taken for a
+running job.
+
+**Fix.** The reader turns the store's `kFailedPrecondition` into `kUnavailable`, so the code has one meaning for all
+callers. An uncommitted backup is damage if the catalog or a later increment shows that it had succeeded. Otherwise it
+gets a warning, unless its snapshot has another backup.
+
+**Test.** `FaultTest.ListingNeitherOmitsNorMisjudgesABackupAfterARefusedRequest` and
+`AttemptTest.VerificationReportsALostGroupCommit`.
+
+**Cost and limits.** Without that evidence, a lost commit cannot be told from a running job's, so the exit status stays
+0.
