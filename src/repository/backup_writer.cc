@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <future>
+#include <ranges>
 
 #include "repository/compaction.h"
 #include "repository/layer_reader.h"
@@ -202,9 +203,8 @@ class BackupWriter {
     }
     Result<> result;
     // The oldest pack comes last, so that its lock proves the others'.
-    for (auto layer = manifest_.layers.rbegin(); layer != manifest_.layers.rend(); ++layer) {
-      for (auto next = layer->rbegin(); next != layer->rend(); ++next) {
-        PackReference& pack = *next;
+    for (Layer& layer : std::views::reverse(manifest_.layers)) {
+      for (PackReference& pack : std::views::reverse(layer)) {
         if (result && (!*trusts_manifest || pack.retain_until_unix_seconds <
                                                 request_.header.retain_until_unix_seconds)) {
           pack.retain_until_unix_seconds = get_pack_lock_end();

@@ -139,17 +139,18 @@ Result<> run_verification(Attempt& attempt) {
     missing_ids.erase(repository::format_job_id(backup.id));
   }
   for (const repository::UnusableBackup& backup : listing.unusable_backups) {
-    if (succeeded_ids.contains(repository::format_job_id(backup.id)) || !is_uncommitted(backup) ||
-        !backup.header) {
-      record_damage(backup.id, backup.error);
-    } else if (has_usable_copy(*backup.header, *all_backups)) {
+    const bool may_be_unfinished =
+        is_uncommitted(backup) && !succeeded_ids.contains(repository::format_job_id(backup.id));
+    const repository::BackupHeader header = backup.header.value_or(repository::BackupHeader());
+    if (may_be_unfinished && has_usable_copy(header, *all_backups)) {
       continue;
-    } else if (is_commit_lost(*backup.header, *all_backups)) {
+    }
+    if (!may_be_unfinished || is_commit_lost(header, *all_backups)) {
       record_damage(backup.id, backup.error);
     } else {
       attempt.add_warning(fmt::format(
           "'{}@{}' cannot be restored, because its job has not finished or an object is lost: {}",
-          backup.header->snapshot.volume, backup.header->snapshot.name, backup.error.message));
+          header.snapshot.volume, header.snapshot.name, backup.error.message));
     }
   }
   for (const std::string& id : missing_ids) {
