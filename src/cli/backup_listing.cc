@@ -63,7 +63,7 @@ Result<> check_groups_complete(const proto::BackupPage& page, const proto::Admin
   std::map<std::string, Group> groups;
   for (const proto::VolumeInfo& volume : volumes.volumes()) {
     groups[volume.consistency_group()].volume_names.insert(volume.name());
-    if (volume.state() != "importing") {
+    if (volume.state() != "importing" && volume.state() != "creating") {
       existing_names.insert(volume.name());
     }
   }

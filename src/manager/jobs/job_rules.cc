@@ -71,8 +71,9 @@ Result<> prepare_volume(JobContext& context, const proto::Job& job, uint64_t att
   volume.set_base_job_number(newest.job_number());
   const proto::SnapshotRecord* base =
       find_snapshot(context, id, newest.snapshot(), newest.identity());
-  const bool has_base = job.has_backup() && !job.backup().is_full() && base != nullptr &&
-                        snapshot != nullptr && base->epoch() <= snapshot->epoch();
+  const bool has_base = job.has_backup() && !job.backup().is_full() &&
+                        !lineage->needs_full_backup() && base != nullptr && snapshot != nullptr &&
+                        base->epoch() <= snapshot->epoch();
   volume.set_base_snapshot(has_base ? newest.snapshot() : "");
   volume.set_base_identity(has_base ? newest.identity() : "");
   return {};
@@ -185,6 +186,7 @@ void update_lineage(JobContext& context, const proto::Job& job, const proto::Job
     proto::LineageRecord::Backup& newest = *lineage.mutable_newest_backup();
     if (volume.base_snapshot().empty()) {
       newest.set_full_job_number(number->second);
+      lineage.clear_needs_full_backup();
     }
     newest.set_job_number(number->second);
     newest.set_snapshot(snapshot->name());
@@ -242,6 +244,17 @@ int64_t order_waiting_jobs(JobContext& context, const proto::Job& job, int64_t d
     context.queue.advance_deadline(*predecessor, deadline);
   }
   return deadline;
+}
+
+// The next attempt then continues the import, even if the snapshot's name has been reused.
+void store_restore_identity(const JobContext& context, proto::Job& job) {
+  const VolumeState* volume =
+      job.has_restore() ? context.leader.state.find_volume(job.volumes(0).name()) : nullptr;
+  if (volume != nullptr && job.restore().identity().empty() &&
+      job.restore().source().id().empty() &&
+      volume->record.import_state().snapshot() == job.restore().source().snapshot()) {
+    job.mutable_restore()->set_identity(volume->record.import_state().identity());
+  }
 }
 
 bool should_retry(const proto::JobRecord& record, ErrorCode code) {
@@ -342,6 +355,7 @@ void finish_attempt(JobContext& context, JobEntry& entry, proto::JobResult resul
     context.queue.finish_job(entry, result);
     return;
   }
+  store_restore_identity(context, *entry.record.mutable_job());
   // The first retry is immediate, so that it still precedes the backup of a newer snapshot.
   const uint32_t failure_count = entry.record.failure_count();
   context.queue.retry_job(

@@ -5,6 +5,7 @@
 #include "base/rare_path.h"
 #include "catalog/grant_margin.h"
 #include "catalog/revert_intent.h"
+#include "manager/jobs/job_context.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/node_space.h"
@@ -16,21 +17,7 @@
 namespace steadydisk {
 namespace {
 
-// A revert appends ordinary writes, so it would stall at once and keep the volume unusable.
-Result<> check_revert_space(const ClusterState& state, const VolumeState& volume) {
-  for (const GroupEntry& group : volume.groups) {
-    for (const proto::MemberRecord& voter : group.record.voters()) {
-      const NodeState& node = state.get_node(voter.node_id());
-      if (node.is_up() && node.statistics.is_full()) {
-        return make_error(ErrorCode::kNoSpace, "no space to revert volume '{}': {}",
-                          volume.record.name(), describe_fullness(node));
-      }
-    }
-  }
-  return {};
-}
-
-Result<> check_revertible(const ClusterState& state, const VolumeState& volume) {
+Result<> check_revertible(const AdminContext& context, const VolumeState& volume) {
   const proto::VolumeRecord& record = volume.record;
   if (!record.gateway().empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -45,9 +32,13 @@ Result<> check_revertible(const ClusterState& state, const VolumeState& volume) 
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is being resized",
                       record.name());
   }
+  // A promotion replaces an unfinished import, and its volume is unusable while it waits for space.
+  if (context.jobs->standbys.is_being_promoted(record.name())) {
+    return check_origin_not_lost(record);
+  }
   // A revert may replace an unfinished one.
   return (record.has_revert() ? Result<>{} : check_volume_is_idle(volume)).and_then([&] {
-    return check_revert_space(state, volume);
+    return check_revert_space(context.state, volume);
   });
 }
 
@@ -65,7 +56,13 @@ class RevertTask final : public AdminTask {
              std::vector<proto::SnapshotRecord> snapshots, uint64_t request_id)
       : AdminTask(context, std::move(subject)),
         snapshots_(std::move(snapshots)),
-        request_id_(request_id) {}
+        request_id_(request_id) {
+    for (const proto::SnapshotRecord& snapshot : snapshots_) {
+      pending_changes_.push_back(
+          state_.find_volume(snapshot.volume_id())
+              ->pending_changes.replace_change(PendingChange::kRevert, snapshot.name()));
+    }
+  }
 
   Outcome advance_task(bool is_expired) override {
     if (grants_.empty()) {
@@ -94,13 +91,19 @@ class RevertTask final : public AdminTask {
 
  private:
   Outcome start_reverts(bool is_expired) {
+    for (size_t index = 0; index < snapshots_.size(); ++index) {
+      if (const VolumeState* volume = state_.find_volume(snapshots_[index].volume_id());
+          volume != nullptr && pending_changes_[index]->is_cancelled) {
+        return pending_changes_[index]->check_not_cancelled(volume->record.name());
+      }
+    }
     for (const proto::SnapshotRecord& snapshot : snapshots_) {
       VolumeState* volume = state_.find_volume(snapshot.volume_id());
       if (volume == nullptr || !volume->snapshots.contains(snapshot.name()) ||
           volume->snapshots.at(snapshot.name()).id() != snapshot.id()) {
         return fail_as_deleted();
       }
-      if (Result<> revertible = check_revertible(state_, *volume); !revertible) {
+      if (Result<> revertible = check_revertible(context_, *volume); !revertible) {
         return revertible;
       }
       if (Outcome confirmed = gate_.check_volume_ready(*volume, VolumeAction::kRevert, is_expired);
@@ -128,6 +131,7 @@ class RevertTask final : public AdminTask {
       start_revert(volume, snapshot);
       grants_.push_back(volume.record.grant());
     }
+    pending_changes_.clear();
     return Result<>{};
   }
 
@@ -241,6 +245,14 @@ class RevertTask final : public AdminTask {
     record.clear_is_revert_aborted();
     record_latest_revert(state_, record);
     prepared_grant_ != 0 ? set_revert_started(record) : record.set_grant(get_unused_grant(volume));
+    if (record.has_import_state()) {
+      // The import keeps only its mark. Whoever ends it restores the same snapshot as the revert.
+      proto::ImportState& import_state = *record.mutable_import_state();
+      import_state.set_base_snapshot(snapshot.name());
+      import_state.set_grant(record.grant());
+      import_state.clear_applied_offset();
+      import_state.clear_checked_offset();
+    }
     request_fence(state_, volume);
   }
 
@@ -249,6 +261,7 @@ class RevertTask final : public AdminTask {
   uint64_t prepared_grant_ = 0;
   std::vector<uint64_t> revisions_;  // By index in `snapshots_`, as is `grants_`.
   std::vector<uint64_t> grants_;     // Empty until the reverts have started.
+  std::vector<std::shared_ptr<const PendingChange>> pending_changes_;  // Until then.
 };
 
 tl::unexpected<Error> refuse_abort(const std::string& volume_name) {
@@ -323,6 +336,19 @@ Result<std::vector<proto::SnapshotName>> select_snapshots(ClusterState& state,
 
 }  // namespace
 
+Result<> check_revert_space(const ClusterState& state, const VolumeState& volume) {
+  for (const GroupEntry& group : volume.groups) {
+    for (const proto::MemberRecord& voter : group.record.voters()) {
+      const NodeState& node = state.get_node(voter.node_id());
+      if (node.is_up() && node.statistics.is_full()) {
+        return make_error(ErrorCode::kNoSpace, "no space to revert volume '{}': {}",
+                          volume.record.name(), describe_fullness(node));
+      }
+    }
+  }
+  return {};
+}
+
 Result<AdminTasks> plan_revert(const AdminContext& context, const proto::SnapshotSelection& request,
                                uint64_t request_id, proto::AdminReply& reply) {
   ClusterState& state = context.state;
@@ -344,7 +370,7 @@ Result<AdminTasks> plan_revert(const AdminContext& context, const proto::Snapsho
     if (request_id != 0 && volume.record.revert_request_id() == request_id) {
       continue;
     }
-    if (Result<> revertible = check_revertible(state, volume); !revertible) {
+    if (Result<> revertible = check_revertible(context, volume); !revertible) {
       return tl::unexpected(revertible.error());
     }
     cuts[state.list_epoch_peers(volume).front()->record.id()].push_back(**snapshot);
@@ -382,18 +408,25 @@ Result<AdminTasks> plan_revert_abort(const AdminContext& context,
       return tl::unexpected(snapshot.error());
     }
     const VolumeState& volume = *context.state.find_volume(name.volume());
-    if (volume.record.has_revert() && volume.record.revert().name() != name.snapshot()) {
+    const std::string pending_name = volume.pending_changes.find_revert_target();
+    const std::string& started_name = volume.record.revert().name();
+    const std::string& target_name = started_name.empty() ? pending_name : started_name;
+    if (!target_name.empty() && target_name != name.snapshot() && pending_name != name.snapshot()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "volume '{0}' is being reverted to '{0}@{1}', not to '{0}@{2}'",
-                        name.volume(), volume.record.revert().name(), name.snapshot());
+                        name.volume(), target_name, name.snapshot());
     }
-    // The volumes of one revert finish separately.
-    if (volume.record.has_revert() || is_revert_aborted(volume.record)) {
+    // The volumes of one revert finish separately. The acceptance of this request cancels a revert
+    // that has not started.
+    const bool needs_task = started_name == name.snapshot() || is_revert_aborted(volume.record);
+    if (needs_task || !pending_name.empty()) {
       *reply.add_snapshots() = make_snapshot_info(context.state, volume, **snapshot);
+    }
+    if (needs_task) {
       tasks.push_back(std::make_unique<AbortRevertTask>(context, volume));
     }
   }
-  if (tasks.empty()) {
+  if (reply.snapshots().empty()) {
     return refuse_abort(names->front().volume());
   }
   return tasks;
