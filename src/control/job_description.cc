@@ -37,6 +37,11 @@ std::string get_lineage_cluster(const std::string& lineage) {
   return first_parts.second;
 }
 
+uint64_t get_lineage_volume_id(const std::string& lineage) {
+  uint64_t id = 0;
+  return absl::SimpleHexAtoi(lineage.substr(lineage.rfind('-') + 1), &id) ? id : 0;
+}
+
 std::string make_id_prefix(const proto::BackupSelection& selection, uint32_t shard) {
   if (!selection.id().empty()) {
     return split_backup_id(selection.id()).first + "/";
@@ -72,6 +77,12 @@ std::string format_job_subject(const proto::Job& job) {
   const std::string first = join_names(job.volumes(0).name(), job.volumes(0).snapshot());
   return job.volumes_size() == 1 ? first
                                  : fmt::format("{} and {} more", first, job.volumes_size() - 1);
+}
+
+void add_totals(const proto::JobTotals& addend, proto::JobTotals& sum) {
+  sum.set_backup_count(sum.backup_count() + addend.backup_count());
+  sum.set_data_bytes(sum.data_bytes() + addend.data_bytes());
+  sum.set_refused_object_count(sum.refused_object_count() + addend.refused_object_count());
 }
 
 std::string format_job_error(const Error& error) {

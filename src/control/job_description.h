@@ -16,6 +16,7 @@ inline constexpr FormatVersion kJobVersion = 4;
 inline constexpr Duration kWorkerHeartbeatInterval = 1s;
 // Each worker runs up to this many queries besides its jobs, so none waits for a transfer.
 inline constexpr size_t kQuerySlotCount = 4;
+inline constexpr int kMaxWarningCount = 10;  // Of an attempt, and of a batch.
 
 // A lineage's name starts with a hash of its volume's name. So one listing finds a volume's
 // backups, and the first two digits split a repository into even shards.
@@ -26,6 +27,8 @@ std::string make_lineage_name(const std::string& volume_name, uint64_t cluster_i
 // The part of a lineage's name that identifies its cluster.
 std::string format_lineage_cluster(uint64_t cluster_id);
 std::string get_lineage_cluster(const std::string& lineage);
+// Zero if the name is malformed.
+uint64_t get_lineage_volume_id(const std::string& lineage);
 // The ids of the selected backups start with it. `shard` counts only if is_sharded(selection).
 std::string make_id_prefix(const proto::BackupSelection& selection, uint32_t shard);
 // Returns the lineage and the job number, which is zero if it is malformed.
@@ -38,12 +41,18 @@ inline bool is_durable(const proto::Job& job) { return !is_query(job) && !job.ha
 inline bool is_sharded(const proto::BackupSelection& selection) {
   return selection.volume().empty() && selection.id().empty();
 }
+// A lost manifest has no snapshot name, so only such a selection is known to include it.
+inline bool selects_whole_lineages(const proto::BackupSelection& selection) {
+  return selection.snapshot().empty() && selection.id().empty();
+}
 
 // Such as "backup".
 std::string get_job_kind(const proto::Job& job);
 // Such as "db@monday".
 std::string format_selection(const proto::BackupSelection& selection);
 std::string format_job_subject(const proto::Job& job);
+
+void add_totals(const proto::JobTotals& addend, proto::JobTotals& sum);
 
 // Bounds the message, and makes it valid UTF-8.
 std::string format_job_error(const Error& error);

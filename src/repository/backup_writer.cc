@@ -1,7 +1,9 @@
 #include "repository/backup_writer.h"
 
+#include <algorithm>
 #include <array>
 #include <future>
+#include <ranges>
 
 #include "repository/compaction.h"
 #include "repository/layer_reader.h"
@@ -38,6 +40,9 @@ Result<std::vector<Layer>> read_base_layers(const Lineage& lineage, const Backup
   if (!base) {
     return tl::unexpected(base.error());
   }
+  if (const Result<> present = lineage.check_inheritable(*base); !present) {
+    return tl::unexpected(present.error());
+  }
   const SnapshotDescription& base_snapshot = base->header.snapshot;
   const SnapshotDescription& snapshot = request.header.snapshot;
   const std::string base_id = format_job_id(base->header.id);
@@ -70,8 +75,8 @@ class BackupWriter {
   Result<Manifest> write_objects(std::span<const Layer> base_layers, RunProducer changes) {
     const auto inherited = base_layers.first(count_inherited_layers(base_layers));
     manifest_.layers.assign(inherited.begin(), inherited.end());
-    Result<> result;
-    if (inherited.size() < base_layers.size()) {
+    Result<> result = extend_locks();
+    if (result && inherited.size() < base_layers.size()) {
       LayerReader merged = make_base_reader(base_layers.subspan(inherited.size()));
       const auto produce_runs = [&](RunConsumer consumer) {
         return consume_runs(merged, [&](const BlockRun& run) {
@@ -81,9 +86,16 @@ class BackupWriter {
       result = write_layer(produce_runs, inherited);
     }
     return result.and_then([&] { return write_layer(changes, base_layers); })
-        .and_then([&] { return extend_locks(); })
         .and_then([&] { return write_manifest(); })
         .map([&] { return std::move(manifest_); });
+  }
+
+  Result<Manifest> write_copy(Manifest base) {
+    manifest_.header.base_identity = base.header.base_identity;
+    manifest_.layers = std::move(base.layers);
+    return extend_locks().and_then([&] { return write_manifest(); }).map([&] {
+      return std::move(manifest_);
+    });
   }
 
  private:
@@ -168,15 +180,43 @@ class BackupWriter {
   // It must precede each other use of the store.
   Result<> finish_upload() { return upload_.valid() ? upload_.get() : Result<>(); }
 
+  // A copy of a bucket has the manifests' record of the locks, but not the locks.
+  Result<bool> are_recorded_locks_real() {
+    const auto layer =
+        std::ranges::find_if(manifest_.layers, [](const Layer& packs) { return !packs.empty(); });
+    if (request_.header.retain_until_unix_seconds == 0 || layer == manifest_.layers.end() ||
+        layer->front().retain_until_unix_seconds == 0) {
+      return true;
+    }
+    const PackReference& oldest = layer->front();
+    const Result<uint64_t> lock_end = store_.read_lock_end(lineage_.get_pack_id(oldest));
+    if (!lock_end && lock_end.error().code == ErrorCode::kUnavailable) {
+      return tl::unexpected(lock_end.error());
+    }
+    return lock_end.value_or(0) >= oldest.retain_until_unix_seconds;
+  }
+
   Result<> extend_locks() {
+    const Result<bool> trusts_manifest = are_recorded_locks_real();
+    if (!trusts_manifest) {
+      return tl::unexpected(trusts_manifest.error());
+    }
     Result<> result;
-    for (Layer& layer : manifest_.layers) {
-      for (PackReference& pack : layer) {
-        if (result && pack.retain_until_unix_seconds < request_.header.retain_until_unix_seconds) {
+    // The oldest pack comes last, so that its lock proves the others'.
+    for (Layer& layer : std::views::reverse(manifest_.layers)) {
+      for (PackReference& pack : std::views::reverse(layer)) {
+        if (result && (!*trusts_manifest || pack.retain_until_unix_seconds <
+                                                request_.header.retain_until_unix_seconds)) {
           pack.retain_until_unix_seconds = get_pack_lock_end();
           result = store_.extend_lock(lineage_.get_pack_id(pack), get_pack_lock_end());
         }
       }
+    }
+    // A server can refuse to change the mode of a lock. A full backup needs no extension.
+    if (!result && (result.error().code == ErrorCode::kPermissionDenied ||
+                    result.error().code == ErrorCode::kFailedPrecondition)) {
+      return make_error(ErrorCode::kCorruption, "cannot lock a pack of the base: {}",
+                        result.error().message);
     }
     return result;
   }
@@ -220,22 +260,39 @@ Result<> confirm_backup(ObjectStore& store, const BackupRequest& request, const 
   return {};
 }
 
-}  // namespace
+using WriteAction = absl::FunctionRef<Result<Manifest>(const Lineage&, std::span<const Layer>)>;
 
-Result<Manifest> write_backup(ObjectStore& store, const BackupRequest& request,
-                              RunProducer changes) {
+Result<Manifest> write_and_confirm(ObjectStore& store, const BackupRequest& request,
+                                   WriteAction write_objects) {
   Result<Manifest> manifest =
       validate_request(request)
           .and_then([&] { return Lineage::load_for_new_job(store, request.header.id); })
           .and_then([&](const Lineage& lineage) {
             return read_base_layers(lineage, request).and_then([&](const std::vector<Layer>& base) {
-              return BackupWriter(lineage, request).write_objects(base, changes);
+              return write_objects(lineage, base);
             });
           });
   if (!manifest) {
     return manifest;
   }
   return confirm_backup(store, request, *manifest).map([&] { return std::move(*manifest); });
+}
+
+}  // namespace
+
+Result<Manifest> write_backup(ObjectStore& store, const BackupRequest& request,
+                              RunProducer changes) {
+  return write_and_confirm(store, request, [&](const Lineage& lineage, auto base_layers) {
+    return BackupWriter(lineage, request).write_objects(base_layers, changes);
+  });
+}
+
+Result<Manifest> copy_backup(ObjectStore& store, const BackupRequest& request) {
+  return write_and_confirm(store, request, [&](const Lineage& lineage, auto /*base_layers*/) {
+    return lineage.read_complete_manifest(request.base_job_number).and_then([&](Manifest base) {
+      return BackupWriter(lineage, request).write_copy(std::move(base));
+    });
+  });
 }
 
 }  // namespace steadydisk::repository

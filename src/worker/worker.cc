@@ -19,6 +19,7 @@ proto::JobResult run_attempt(const WorkerOptions& options, const proto::JobAssig
     return thread.access_cluster(assignment.attempt_id(), action);
   };
   proto::JobResult result;
+  result.set_is_repository_inaccessible(true);  // Unless the store opens.
   const Result<> status =
       open_store(assignment.repository(), options.credentials_directory)
           .and_then([&](const std::unique_ptr<repository::ObjectStore>& store) {
@@ -116,6 +117,7 @@ void Worker::send_heartbeat() {
   proto::ToManager message;
   proto::WorkerHeartbeat& heartbeat = *message.mutable_worker_heartbeat();
   heartbeat.set_name(options_.name);
+  heartbeat.set_supports_prune_stages(true);
   uint64_t cancelled_count = 0;
   for (const auto& [id, entry] : attempts_) {
     if (entry.progress.is_cancelled) {

@@ -24,18 +24,26 @@ class RepositoryTable {
   // Accepts a name that exists with the same location, and then replaces the other settings.
   Result<> check_addition(const proto::Repository& repository) const;
   Result<> add_repository(proto::Repository repository);
-  // The repository must exist in these four.
+  // The repository must exist in these five.
   void remove_repository(const std::string& name);
   void resume_pruning(const std::string& name);
+  // For a location that has been emptied.
+  void forget_expected_objects(const std::string& repository);
   // Does nothing if the lineage exists.
   void add_lineage(const std::string& repository, const proto::VolumeRecord& volume);
   void save_lineage(const proto::LineageRecord& lineage);
+  // Adds the listed lineages of this cluster whose records have been lost, so that they can be
+  // pruned.
+  void adopt_lineages(const std::string& repository, const proto::BackupPage& page);
 
   const proto::LineageRecord* find_lineage(const std::string& repository, VolumeId volume_id) const;
   // True if the next backup to some repository would send the changes since `snapshot`.
   bool is_base_snapshot(const proto::SnapshotRecord& snapshot) const;
 
  private:
+  void create_lineage(const std::string& repository, const std::string& volume_name,
+                      VolumeId volume_id);
+
   const LeaderContext& context_;
   std::map<std::string, Entry> entries_;
 };

@@ -13,6 +13,9 @@
 namespace steadydisk {
 namespace {
 
+// With a prune's selection, a job's record must stay below half of an etcd transaction.
+constexpr size_t kMaxJobBytes = 256 << 10;
+
 using Jobs = std::vector<proto::Job>;
 // By epoch and volume, so that each of a volume's backups can be the base of the next.
 using Snapshots = std::map<std::pair<SnapshotEpoch, VolumeId>, const proto::SnapshotRecord*>;
@@ -125,8 +128,17 @@ Result<Jobs> plan_prunes(const RepositoryTable::Entry& repository,
   // By the volume's name, by "LINEAGE/", with which a backup's id starts, and by "" for all.
   std::multimap<std::string, const proto::LineageRecord*> lineages;
   for (const auto& [volume_id, lineage] : repository.lineages) {
-    for (const std::string& key : {lineage.volume(), lineage.name() + "/", std::string()}) {
+    for (const std::string& key : {lineage.name() + "/", std::string()}) {
       lineages.emplace(key, &lineage);
+    }
+    if (!lineage.is_empty()) {
+      lineages.emplace(lineage.volume(), &lineage);
+    }
+  }
+  // A lineage without backups makes no name ambiguous.
+  for (const auto& [volume_id, lineage] : repository.lineages) {
+    if (!lineages.contains(lineage.volume())) {
+      lineages.emplace(lineage.volume(), &lineage);
     }
   }
   Jobs jobs;
@@ -211,6 +223,12 @@ Result<Jobs> plan_jobs(const JobContext& context, const proto::StartJobs& reques
         for (proto::Job& job : jobs) {
           job.set_repository(request.repository());
           job.set_schedule(request.schedule());
+          if (job.ByteSizeLong() > kMaxJobBytes) {
+            return make_error(ErrorCode::kInvalidArgument,
+                              "the names for one {} job take {} bytes, and the limit is {}; split "
+                              "the request",
+                              get_job_kind(job), job.ByteSizeLong(), kMaxJobBytes);
+          }
         }
         return jobs;
       });

@@ -40,11 +40,18 @@ Result<VersionPage> parse_version_page(std::string_view xml) {
   for (const pugi::xml_node& version : root.children("Version")) {
     ObjectInfo& object = page.versions.emplace_back();
     object.id = {version.child_value("Key"), version.child_value("VersionId")};
+    const std::string_view storage_class = version.child_value("StorageClass");
+    object.is_archived = storage_class == "GLACIER" || storage_class == "DEEP_ARCHIVE";
     if (object.id.key.empty()) {
       return make_listing_error("Key");
     }
     if (!absl::SimpleAtoi(version.child_value("Size"), &object.size_bytes)) {
       return make_listing_error("Size");
+    }
+  }
+  for (const pugi::xml_node& marker : root.children("DeleteMarker")) {
+    if (std::string_view(marker.child_value("IsLatest")) == "true") {
+      page.deleted_keys.emplace_back(marker.child_value("Key"));
     }
   }
   bool is_truncated = false;
