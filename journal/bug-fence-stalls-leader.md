@@ -10,9 +10,12 @@ volumes detached, and the next leader did the same.
 **Fix.** A step ends 32 attachments, or the rest of a consistency group. Pending grants are cancelled before the first step, and the
 request's timeout runs from the last one.
 
+An independent tester (a model) then showed that a later step could end an attachment that was made between two steps. So the gateway
+gets no export until the last step.
+
 Encoding the record once for each transaction was rejected. The writer needs its size at each change, to keep a transaction
 under etcd's limit, and computing that size is linear in the marks too.
 
-**Test.** `ExportScaleTest.GatewayFenceDetachesInBoundedSteps`.
+**Test.** `ExportScaleTest.GatewayFenceDetachesInBoundedSteps` and `ExportScaleTest.GatewayGetsNoAttachmentBetweenTheStepsOfItsFence`.
 
 **Cost.** Up to 50 ms more for each 32 volumes.

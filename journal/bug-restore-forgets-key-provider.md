@@ -11,4 +11,4 @@ plaintext volumes, and `key rotate` succeeded without adding a key.
 
 **Test.** `CatalogMergeTest.RecoveredEncryptedVolumeRestoresTheNeedForEncryption`.
 
-**Cost and limits.** None. If every encrypted volume has been deleted, nothing shows that there was a provider.
+**Cost and limits.** As after any restore, a rotation since then must be repeated. If every encrypted volume has been deleted, nothing shows that there was a provider.

@@ -20,5 +20,6 @@ repetition harms nothing.
 **Test.** `CatalogMergeTest.OnlyRestoresAndPrunesFailAndEachCountsOnce`, and `test_finished_prune_is_not_repeated` and
 `test_finished_restore_is_not_repeated` in `test_restored_records.py`.
 
-**Cost.** A second merge also fails the restores and prunes that were started after the first, since it cannot tell them from
-those of another old catalog. Their command says so.
+**Cost and limits.** At first, the merge at a silent node's return also failed the restores that had been started since the first one,
+as an independent tester (a model) showed. Such a merge now keeps them (`ReturnOfASilentNodeKeepsTheJobsSinceTheLastMerge`). It cannot be
+told from a restore without `catalog restore` of a backup that was taken while processes were silent, whose jobs therefore run again.

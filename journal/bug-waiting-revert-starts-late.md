@@ -13,8 +13,11 @@ started although, in the meantime:
 request cancels. A revert had none, and nothing showed it before its record was written.
 
 **Fix.** A revert has a `PendingChange` in each volume until it starts. Every accepted request that changes the volume's attachment stamp
-cancels it, except a revert to the same snapshot. The listing shows it, so `volume wait` follows it, and an abort finds it.
+cancels it, except a revert to the same snapshot. The listing shows it, and an abort finds it.
 
-**Test.** `WaitingRequestTest`.
+At first `volume wait` followed such a revert. An independent tester (a model) showed that it then reported success when the revert
+was dropped, which leaves no record. It now fails while the revert has not started.
+
+**Test.** `WaitingRequestTest` and `test_wait_fails_for_a_revert_that_has_not_started`.
 
 **Cost and limits.** None. A refused abort leaves no stamp, so a revert that the network delays by under 4 s can still follow it.

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "cli/progress_line.h"
+#include "control/pending_revert.h"
 
 namespace steadydisk {
 namespace {
@@ -91,7 +92,15 @@ std::string format_copy_progress(const proto::CopyProgress& progress) {
 }
 
 Result<> wait_for_copies(const CommandContext& context, const std::vector<std::string>& names) {
-  return follow_copies(context, names, [](const proto::VolumeInfo&, size_t) { return Result<>(); });
+  return follow_copies(context, names, [](const proto::VolumeInfo& volume, size_t) -> Result<> {
+    if (volume.copy().operation() == kPendingRevertOperation) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the revert to '{}' has not started, and may never start; repeat `snapshot "
+                        "revert`, or abort it",
+                        volume.copy().snapshot());
+    }
+    return {};
+  });
 }
 
 Result<> wait_for_reverts(

@@ -58,5 +58,16 @@ TEST_F(ExportScaleTest, GatewayFenceDetachesInBoundedSteps) {
   EXPECT_FALSE(wait_for_reply().has_failure());
 }
 
+TEST_F(ExportScaleTest, GatewayGetsNoAttachmentBetweenTheStepsOfItsFence) {
+  create_attached_volumes(600);
+  start_request("fence_gateway { name: 'gateway' }");
+  ASSERT_TRUE(world_.run_until([&] { return count_stored_attachments() < 600; }));
+  const std::string attachment = "attach_volumes { names: 'v599' gateway: 'gateway' }";
+  EXPECT_NE(get_failure(attachment).find("has fenced gateway"), std::string::npos);
+  world_.run_for(10s);
+  EXPECT_EQ(count_stored_attachments(), 0);
+  EXPECT_EQ(get_failure(attachment), "");
+}
+
 }  // namespace
 }  // namespace steadydisk

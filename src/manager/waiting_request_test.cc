@@ -64,6 +64,7 @@ class WaitingRequestTest : public ManagerTest {
 TEST_F(WaitingRequestTest, RevertIsListedAndCanBeAborted) {
   start_waiting_revert();
   EXPECT_EQ(get_volume(1).copy().snapshot(), "v1@a");
+  EXPECT_EQ(get_volume(1).copy().operation(), "pending revert");
   EXPECT_THAT(get_failure("abort_reverts { consistency_group: 'g' snapshot: 'b' }"),
               HasSubstr("is being reverted to"));
   EXPECT_EQ(get_failure("abort_reverts { consistency_group: 'g' snapshot: 'a' }"), "");

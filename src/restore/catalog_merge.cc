@@ -34,6 +34,9 @@ class CatalogMerge {
       : catalog_(std::move(catalog)), inventory_(inventory) {}
 
   CatalogContents merge_catalog(int64_t unix_seconds, uint64_t random_bits) {
+    const bool is_continuation =
+        !catalog_.cluster->is_from_backup() && (!catalog_.cluster->silent_node_ids().empty() ||
+                                                !catalog_.cluster->silent_gateway_names().empty());
     merge_processes(catalog_, inventory_);
     unpack_volumes();
     collect_evidence();
@@ -56,7 +59,7 @@ class CatalogMerge {
     pack_volumes();
     record_unknown_objects(catalog_, inventory_);
     adopt_reported_ids(catalog_, inventory_);
-    restrict_unconfirmed_records(catalog_);
+    restrict_unconfirmed_records(catalog_, is_continuation);
     catalog_.cluster->set_next_id_after_merge(catalog_.cluster->next_id());
     catalog_.cluster->clear_is_from_backup();
     catalog_.cluster->clear_is_restoring();

@@ -148,6 +148,17 @@ TEST_F(CatalogMergeTest, OnlyRestoresAndPrunesFailAndEachCountsOnce) {
   }
 }
 
+TEST_F(CatalogMergeTest, ReturnOfASilentNodeKeepsTheJobsSinceTheLastMerge) {
+  apply_merge();
+  get_catalog().jobs.push_back(parse_message<proto::JobRecord>("job { restore {} }"));
+  add_answer(1);
+  apply_merge();
+  EXPECT_EQ(get_catalog().jobs.size(), 1);
+  get_catalog().cluster->set_is_from_backup(true);
+  apply_merge();
+  EXPECT_EQ(get_catalog().jobs.size(), 0);
+}
+
 TEST_F(CatalogMergeTest, RebuiltCopyStillMakesUpForItsSilentNode) {
   get_catalog().cluster->set_format_version(2);
   get_catalog().nodes[2].set_start_count(7);

@@ -41,17 +41,13 @@ void recover_reference_key(proto::ClusterRecord& cluster,
 
 }  // namespace
 
-void restrict_unconfirmed_records(CatalogContents& catalog) {
+void restrict_unconfirmed_records(CatalogContents& catalog, bool is_continuation) {
   // A new record kind does not compile until it is named here, and so has a rule. The inventories
   // decide `nodes`, `gateways`, `volumes` and `stripes`. `deletions`, `tenants` and `requests`
   // start nothing.
   auto& [cluster, nodes, gateways, volumes, stripes, snapshots, deletions, schedules, repositories,
          lineages, batches, jobs, standbys, tenants, requests, converted_records] = catalog;
   recover_reference_key(*cluster, volumes);
-  fail_destructive_jobs(jobs, batches);
-  for (proto::SnapshotRecord& snapshot : snapshots) {
-    snapshot.clear_is_shared();
-  }
   // The keep count may have been raised since, or a snapshot protected.
   for (proto::Schedule& schedule : schedules) {
     schedule.set_is_retention_paused(true);
@@ -59,12 +55,20 @@ void restrict_unconfirmed_records(CatalogContents& catalog) {
   for (proto::Repository& repository : repositories) {
     repository.set_is_pruning_paused(true);
   }
+  for (proto::Standby& standby : standbys) {
+    standby.set_is_paused(true);
+  }
+  // The previous merge has done the rest, so what remains was requested since.
+  if (is_continuation) {
+    return;
+  }
+  fail_destructive_jobs(jobs, batches);
+  for (proto::SnapshotRecord& snapshot : snapshots) {
+    snapshot.clear_is_shared();
+  }
   // Only the lost catalog would know that a base has been found damaged.
   for (proto::LineageRecord& lineage : lineages) {
     lineage.set_needs_full_backup(true);
-  }
-  for (proto::Standby& standby : standbys) {
-    standby.set_is_paused(true);
   }
 }
 

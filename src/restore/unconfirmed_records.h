@@ -6,6 +6,7 @@ namespace steadydisk {
 
 // No inventory confirms some records of an old catalog. This makes them delete nothing, overwrite
 // nothing and grant no access. It is idempotent, and expects the merged volumes.
-void restrict_unconfirmed_records(CatalogContents& catalog);
+// `is_continuation` says that the merge only adds processes which missed the previous one.
+void restrict_unconfirmed_records(CatalogContents& catalog, bool is_continuation);
 
 }  // namespace steadydisk

@@ -48,6 +48,23 @@ def test_replaced_revert_fails_although_the_later_one_has_ended(
     assert result.returncode == 1 and "has replaced the revert" in result.stderr
 
 
+def test_wait_fails_for_a_revert_that_has_not_started(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    group = ["--consistency-group", "db"]
+    cluster.run_command("volume", "create", "data", "log", "--size", MIB, *group)
+    cluster.run_command("snapshot", "create", *group, "monday")
+    cluster.kill_processes("node-1", "node-2")
+    command = subprocess.Popen([BINARY, "--config", cluster.config_path, "snapshot", "revert",
+                                *group, "monday"])
+    cluster.stack.enter_context(command)
+    cluster.stack.callback(command.kill)
+    wait_until(lambda: cluster.query_json("volume", "show", "log")["state"] == "reverting",
+               "the revert is accepted")
+    result = cluster.run_command("volume", "wait", "log", check=False)
+    assert result.returncode == 1 and "has not started" in result.stderr
+
+
 def test_reverting_volume_is_salvaged_as_inexact_and_can_be_deleted(
         stalled_cluster: ProcessCluster, tmp_path: Path) -> None:
     cluster = stalled_cluster

@@ -183,6 +183,8 @@ struct GatewayState {
   uint64_t unknown_volume_digest = 0;  // See GatewayRecord.
   uint64_t order_epoch = 0;            // Likewise.
   uint64_t fence_id = 0;               // Likewise.
+  // Shared with each fence that has yet to end some of its exports. It gets no new one meanwhile.
+  std::weak_ptr<void> running_fence;
   std::string vhost_user_directory;
   std::string nbd_socket;
   proto::ExportMarks export_marks;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <memory>
 #include <optional>
 #include <utility>
 
@@ -49,6 +50,7 @@ class FenceGatewayTask final : public AdminTask {
         return std::nullopt;
       }
       detach_end_time_ = context_.get_time();
+      running_fence_.reset();
       // An earlier request has taken these from the gateway, which may still be writing to them.
       const absl::flat_hash_set<VolumeId> selected_ids(volume_ids_.begin(), volume_ids_.end());
       for (const auto& [name, volume] : state_.get_volumes()) {
@@ -200,8 +202,11 @@ class FenceGatewayTask final : public AdminTask {
     return true;
   }
 
-  // Afterwards only a later request can give the gateway a volume.
+  // Afterwards the gateway gets no export until all of these have ended.
   void select_volumes() {
+    running_fence_ =
+        gateway_.running_fence.expired() ? std::make_shared<char>() : gateway_.running_fence.lock();
+    gateway_.running_fence = running_fence_;
     for (const auto& [name, volume] : state_.get_volumes()) {
       volume->pending_changes.cancel_grants(gateway_.name);
       if (has_migration_outcome(volume->record, proto::MigrationRecord::PENDING) &&
@@ -277,6 +282,7 @@ class FenceGatewayTask final : public AdminTask {
   std::vector<VolumeId> volume_ids_;  // That the gateway had.
   size_t attachment_index_ = 0;       // The next of `volume_ids_` to detach.
   size_t snapshot_volume_index_ = 0;  // Likewise, for its snapshots.
+  std::shared_ptr<void> running_fence_;
   std::optional<Instant> detach_end_time_;
   std::vector<VolumeId> awaited_volume_ids_;  // Also those of which it may hold a lost grant.
   std::vector<VolumeId> unexamined_volume_ids_;

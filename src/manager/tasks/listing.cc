@@ -6,6 +6,7 @@
 #include "base/export_name.h"
 #include "base/tenant_name.h"
 #include "catalog/revert_intent.h"
+#include "control/pending_revert.h"
 #include "manager/state/export_names.h"
 #include "manager/state/group_health.h"
 #include "manager/state/names.h"
@@ -241,7 +242,7 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
              !target.empty() && !volume.record.has_import_state()) {
     info.set_state("reverting");
     proto::CopyProgress& progress = *info.mutable_copy();
-    progress.set_operation("revert");
+    progress.set_operation(kPendingRevertOperation);
     progress.set_snapshot(info.name() + "@" + target);
     progress.set_total_bytes(info.size_bytes());
     progress.set_stall_cause("it starts only once all its volumes are available");

@@ -94,7 +94,8 @@ class SubjectResolver {
       return;
     }
     if (named.access == Access::kUse) {
-      if (gateway->fence_id != 0 && gateway->fence_id >= clock_.next_id()) {
+      if ((gateway->fence_id != 0 && gateway->fence_id >= clock_.next_id()) ||
+          !gateway->running_fence.expired()) {
         subjects_.push_back({.kind = "gateway", .name = named.name, .later_event = "fenced"});
       }
       return;
