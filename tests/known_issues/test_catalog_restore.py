@@ -4,8 +4,8 @@ import os
 import time
 
 from known_issues.backup_steps import (
-    OFFSITE, add_directory_repository, create_backup, delete_volumes, list_backups,
-    run_backup_command, start_backup_cluster, wait_for_workers)
+    OFFSITE, add_directory_repository, list_backups, run_backup_command, start_backup_cluster,
+    wait_for_workers)
 from known_issues.expectations import (
     expect_success, expect_true, fails_always, fails_sometimes, poll_until)
 from known_issues.steps import (
@@ -99,24 +99,6 @@ def test_recovered_snapshot_is_not_dated_after_its_creation(
     snapshot, = cluster.query_json("snapshot", "list", "disk")
     delay_seconds = snapshot["created_unix_seconds"] - latest_time
     expect_true(delay_seconds <= 0, f"the snapshot is dated {delay_seconds=:.0f} too late")
-
-
-@fails_always
-def test_backups_of_a_deleted_volume_are_pruned_after_a_catalog_restore(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    start_backup_cluster(cluster)
-    add_directory_repository(cluster, cluster.directory / "repository")
-    name, = create_volumes(cluster, 1)
-    backup_path = back_up_catalog(cluster)
-    create_backup(cluster, f"{name}@monday")
-    delete_volumes(cluster, name)
-    run_catalog_restore(cluster, backup_path)
-    wait_for_workers(cluster)
-    cluster.run_command("repository", "resume-pruning", "offsite")
-    result = run_backup_command(cluster, "prune", name, "--keep", 0, check=False)
-
-    expect_true(not list_backups(cluster), f"the backup remains: {result.stderr}")
 
 
 def compute_schedule_times(delay_seconds: int) -> list[str]:

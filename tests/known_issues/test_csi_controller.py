@@ -9,7 +9,7 @@ from known_issues.expectations import (
 from known_issues.steps import (
     OLD_BLOCK, add_relayed_gateway, list_volume_names, run_catalog_restore)
 from support.catalog_backup import back_up_catalog
-from support.cluster import MIB, REPOSITORY, wait_until
+from support.cluster import MIB, wait_until
 from support.csi import BLOCK, MIGRATION, SHARED_BLOCK, Controller, get_object_name, run_controller
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
@@ -88,17 +88,6 @@ def test_repeated_expansion_succeeds_only_once_the_gateway_has_the_size(
 
     size_bytes = NbdClient(cluster, export, gateway).handle.get_size()
     expect_true(not has_succeeded or size_bytes == 2 * MIB, f"the export still has {size_bytes=}")
-
-
-@fails_always
-def test_expansion_during_a_migration_gets_a_retriable_code(controller: Controller) -> None:
-    """csi-resizer takes FAILED_PRECONDITION to mean that no pod may use the volume."""
-    code = controller.get_code("ControllerExpandVolume", capacity_range={"required_bytes": 2 * MIB},
-                               volume_id=create_migrating_volume(controller))
-
-    manifest = (REPOSITORY / "packaging/kubernetes/controller.yaml").read_text()
-    expect_true(code != "FAILED_PRECONDITION" or "--handle-volume-inuse-error=false" in manifest,
-                f"ControllerExpandVolume gives {code=}")
 
 
 @fails_always

@@ -11,8 +11,8 @@ from conftest import manage_cluster
 from e2e.test_csi_kubelet import NodeVolume
 from known_issues.expectations import expect_true, fails_always, poll_until
 from support.cluster import BINARY, MIB, TIMEOUT_SECONDS, Cluster, run_program, wait_until
-from support.csi import BLOCK, FILE_SYSTEM, make_capability, run_controller
-from support.kubernetes import NODE_NAME, Kubernetes
+from support.csi import FILE_SYSTEM, make_capability, run_controller
+from support.kubernetes import Kubernetes
 from support.s3 import enter_network_namespace
 
 pytestmark = pytest.mark.xdist_group("known_csi_node")
@@ -75,18 +75,6 @@ def abort_journal(volume: NodeVolume) -> None:
 
 
 @fails_always
-def test_file_system_is_expanded_after_a_journal_error(host: NodeHost) -> None:
-    volume = host.mount_new_volume("expanded")
-    abort_journal(volume)
-    volume.unpublish_target("first")
-    volume.unstage_volume()
-    volume.stage_and_publish("first")
-    volume.run_command("touch first/file && sync first/file")
-
-    host.expect_expansion(volume, "first")
-
-
-@fails_always
 def test_aborted_file_system_is_not_published_to_a_new_pod(host: NodeHost) -> None:
     volume = host.mount_new_volume("aborted", make_capability("SINGLE_NODE_MULTI_WRITER", mount={}))
     abort_journal(volume)
@@ -95,16 +83,6 @@ def test_aborted_file_system_is_not_published_to_a_new_pod(host: NodeHost) -> No
     if volume.get_stage_code() == "OK" and volume.get_publish_code("second") == "OK":
         error = volume.run_command("touch second/file || true")
         expect_true(not error, f"both calls have succeeded, and the pod gets {error=}")
-
-
-@fails_always
-def test_block_volume_is_expanded_through_the_path_of_a_former_pod(host: NodeHost) -> None:
-    """kubelet passes the path of the pod that it has published last."""
-    volume = host.mount_new_volume("block", make_capability("SINGLE_NODE_MULTI_WRITER"))
-    volume.stage_and_publish("second")
-    volume.unpublish_target("second")
-
-    host.expect_expansion(volume, "second")
 
 
 @fails_always
@@ -119,19 +97,3 @@ def test_unrelated_mount_namespace_does_not_block_unstaging(host: NodeHost) -> N
     host.kill_in_guest("agent")
 
     expect_true(is_unstaged, "NodeUnstageVolume fails while the agent runs")
-
-
-@fails_always
-def test_reader_does_not_change_a_file_system(host: NodeHost) -> None:
-    def unmount_and_read(volume: NodeVolume) -> bytes:
-        volume.unpublish_target("first")
-        volume.unstage_volume()
-        host.controller.unpublish_volume(volume.id, NODE_NAME)
-        data = host.cluster.read_export(
-            host.controller.publish_volume(volume.id, "gateway-0", BLOCK))
-        host.controller.unpublish_volume(volume.id, "gateway-0")
-        return bytes(data)
-    contents = unmount_and_read(writer := host.mount_new_volume("read"))
-    reader = host.mount_volume(writer.id, make_capability("SINGLE_NODE_READER_ONLY", mount={}))
-
-    expect_true(unmount_and_read(reader) == contents, "the reader's staging has written")

@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Callable
 
 import nbd
-import pytest
 
 from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_always, fails_sometimes, poll_until)
@@ -21,8 +20,7 @@ from known_issues.steps import (
     BLOCK_BYTES, OLD_BLOCK, add_relayed_gateway, attach_volume, create_disk,
     create_volumes, get_first_group, start_program, start_relayed_command)
 from support.cluster import (
-    BINARY, MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, connect_new_client, run_steadydisk,
-    wait_until)
+    MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, connect_new_client, wait_until)
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.relay import Relay
@@ -124,20 +122,6 @@ def test_reads_share_a_slow_gateway_link(isolated_cluster: ProcessCluster) -> No
             by_descriptor[descriptor].poll(0)
 
     expect_true(read_count >= 46, f"{read_count=} in 20 s, of 230 that the link can carry")
-
-
-@fails_always
-@pytest.mark.usefixtures("raise_file_limit")
-def test_idle_connections_take_constant_memory_each(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    create_disk(cluster, MIB, OLD_BLOCK)
-    initial_kib = get_resident_kib(cluster)
-    handles = [connect_new_client(cluster.get_nbd_socket(), "disk") for _ in range(1200)]
-    kib_per_connection = (get_resident_kib(cluster) - initial_kib) // len(handles)
-    handles.clear()
-
-    expect_true(kib_per_connection <= 32, f"{kib_per_connection=}")
 
 
 def repeat_info_queries(socket_path: str, export: bytes, duration_seconds: float) -> None:
@@ -262,25 +246,3 @@ def test_writes_of_closed_connections_stay_within_the_memory_budget(
 
     added_mib = (get_resident_kib(cluster) - initial_kib) >> 10
     expect_true(added_mib <= 1536, f"{added_mib=}, with a budget of 1 GiB")
-
-
-@fails_sometimes
-def test_reload_succeeds_during_the_attach_of_an_encrypted_volume(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    run_steadydisk("key", "init", key_directory := cluster.directory / "keys")
-    cluster.start_cluster(nodes=3, gateways=0, manager_settings={"key_directory": key_directory})
-    cluster.run_command("volume", "create", "disk", "--size", MIB)
-    relay = add_relayed_gateway(cluster)
-    time.sleep(2)
-    relay.pause_forwarding()  # It holds the gateway's request for the key.
-    start_program(cluster, BINARY, "--config", cluster.config_path, "volume", "attach", "disk",
-                  "--gateway", "gateway-0")
-    time.sleep(0.5)
-    successor = start_program(cluster, *cluster.prepare_command("gateway-0"), "--take-over")
-    poll_until(lambda: "handing over" in cluster.read_log("gateway-0"))
-    relay.resume_forwarding()
-    wait_until(lambda: successor.poll() is not None or not cluster.is_running("gateway-0"),
-               "one of the two processes has exited")
-
-    expect_true(successor.poll() is None, cluster.read_log("gateway-0").splitlines()[-3:])

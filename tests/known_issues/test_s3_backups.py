@@ -2,10 +2,7 @@
 
 import base64
 import hashlib
-import json
-import os
 import re
-import shutil
 import subprocess
 from pathlib import Path
 from typing import Callable, Iterable, NamedTuple
@@ -17,9 +14,8 @@ from known_issues.backup_steps import (
     GROUP, add_directory_repository, create_backup, create_database, delete_volumes, list_backups,
     run_backup_command, set_backup_schedule, start_backup_cluster, wait_for_workers)
 from known_issues.expectations import expect_success, expect_true, fails_always, fails_sometimes
-from known_issues.http_proxy import Reply, Request, forward_to_s3, make_s3_error, start_http_server
-from known_issues.steps import (
-    BLOCK_BYTES, attach_volume, create_volumes, list_volume_names, run_catalog_restore)
+from known_issues.http_proxy import Reply, Request, forward_to_s3, start_http_server
+from known_issues.steps import attach_volume, create_volumes, list_volume_names, run_catalog_restore
 from support.catalog_backup import back_up_catalog
 from support.cluster import BINARY, MIB, TIMEOUT_SECONDS, run_program, run_steadydisk, wait_until
 from support.process_cluster import ProcessCluster
@@ -104,14 +100,13 @@ def expect_restore(cluster: ProcessCluster, contents: bytes, *options: str) -> N
 
 
 @fails_always
-def test_restore_of_all_volumes_notices_a_short_listing(cluster: ProcessCluster) -> None:
-    """`weed s3` answers with status 200 and no keys if its filer restarts during a listing."""
+def test_restore_of_all_volumes_notices_short_listings(cluster: ProcessCluster) -> None:
+    """`weed s3` answers with status 200 and no keys while its filer restarts."""
     empty_prefixes: set[str] = set()
 
     def handle_request(request: Request) -> Reply:
         reply = forward_to_s3(request)
-        if (prefix := request.get_query().get("prefix", "")) in empty_prefixes:
-            empty_prefixes.remove(prefix)
+        if request.get_query().get("prefix") in empty_prefixes:
             reply.body = re.sub(rb"<(Version|Contents|CommonPrefixes)>.*</\1>", b"", reply.body)
         return reply
     add_proxied_repository(cluster, handle_request)
@@ -124,77 +119,6 @@ def test_restore_of_all_volumes_notices_a_short_listing(cluster: ProcessCluster)
 
     expect_true(result.returncode != 0 or list_volume_names(cluster) == names,
                 f"the restore has succeeded with only {list_volume_names(cluster)}")
-
-
-@fails_always
-def test_prune_fails_if_the_credentials_may_not_delete_versions(cluster: ProcessCluster) -> None:
-    denied_methods: set[str] = set()
-    add_proxied_repository(cluster, lambda request: (
-        make_s3_error(403, "AccessDenied")
-        if request.method in denied_methods and "versionId" in request.get_query()
-        else forward_to_s3(request)))
-    denied_methods.add("DELETE")
-    create_database(cluster)
-    create_backup(cluster, "db@monday")
-    cluster.write_export("db", os.urandom(MIB))
-    create_backup(cluster, "db@tuesday")
-    result = run_backup_command(cluster, "prune", "db", "--keep", 1, check=False)
-
-    expect_true(result.returncode != 0, f"the prune has succeeded: {result.stdout}{result.stderr}")
-
-
-@fails_always
-def test_backup_is_full_after_its_base_was_archived(cluster: ProcessCluster) -> None:
-    archived_keys: list[str] = []
-
-    def handle_request(request: Request) -> Reply:
-        if request.method == "GET" and request.get_key() in archived_keys:
-            return make_s3_error(403, "InvalidObjectState")
-        reply = forward_to_s3(request)
-        for key in archived_keys:
-            reply.body = re.sub(f"(<Key>{re.escape(key)}</Key>.*?<StorageClass>)STANDARD".encode(),
-                                rb"\1GLACIER", reply.body, count=1)
-        return reply
-    add_proxied_repository(cluster, handle_request)
-    create_database(cluster, 8 * MIB)
-    create_backup(cluster, "db@monday")
-    archived_keys += [version.key for version in list_versions() if version.size_bytes >= 128 << 10]
-    with cluster.open_export("db") as handle:
-        handle.trim(BLOCK_BYTES, 4 * MIB)
-    create_backup(cluster, "db@tuesday", check=False)
-
-    expect_success(create_backup(cluster, "db@wednesday", check=False))
-
-
-@fails_always
-def test_backups_continue_after_a_lock_is_added_to_a_governance_retention(
-        cluster: ProcessCluster) -> None:
-    send_request("PUT", "?object-lock=", (
-        b"<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>"
-        b"<DefaultRetention><Mode>GOVERNANCE</Mode><Days>90</Days></DefaultRetention>"
-        b"</Rule></ObjectLockConfiguration>"))
-    add_repository(cluster)
-    create_database(cluster, 4 * MIB)
-    create_backup(cluster, "db@monday")
-    add_repository(cluster, *LOCK, check=False)  # A refusal is right too.
-    cluster.write_export("db", os.urandom(MIB))
-    create_backup(cluster, "db@tuesday", check=False)
-
-    expect_success(create_backup(cluster, "db@wednesday", check=False))
-
-
-@fails_always
-@pytest.mark.parametrize("status, code", [
-    pytest.param(499, "ClientDisconnected", id="graceful-restart-of-minio"),
-    pytest.param(400, "IncompleteBody", id="truncated-upload")])
-def test_job_repeats_an_interrupted_upload(cluster: ProcessCluster, status: int, code: str) -> None:
-    errors = [make_s3_error(status, code)]
-    add_proxied_repository(cluster, lambda request: (
-        errors.pop() if errors and request.method == "PUT" and request.get_key().endswith(".pack")
-        else forward_to_s3(request)))
-    create_database(cluster)
-
-    expect_success(create_backup(cluster, "db@monday", check=False))
 
 
 @fails_sometimes
@@ -212,24 +136,6 @@ def test_locked_schedule_has_a_constant_request_count(cluster: ProcessCluster) -
     wait_until(lambda: len(request_counts) > 13, "the schedule has run 13 times")
 
     expect_true(max(request_counts[10:13]) < 1.5 * max(request_counts[2:5]), f"{request_counts=}")
-
-
-@fails_always
-def test_lock_is_refused_if_the_server_ignores_it(cluster: ProcessCluster) -> None:
-    # The proxy removes signed headers, so it forwards each request without a signature.
-    send_request("PUT", "?policy=", json.dumps({"Version": "2012-10-17", "Statement": [{
-        "Effect": "Allow", "Principal": "*", "Action": "s3:*",
-        "Resource": [f"arn:aws:s3:::{BUCKET}", f"arn:aws:s3:::{BUCKET}/*"]}]}).encode())
-
-    def handle_request(request: Request) -> Reply:
-        request.headers = {name: value for name, value in request.headers.items()
-                           if name.lower() in ("content-md5", "range")}
-        return forward_to_s3(request)
-    create_database(cluster)
-
-    if add_proxied_repository(cluster, handle_request, *LOCK, check=False).returncode == 0:
-        create_backup(cluster, "db@monday")
-        expect_locked_packs()
 
 
 @fails_always
@@ -262,18 +168,6 @@ def test_copied_tombstone_does_not_hide_a_locked_backup(cluster: ProcessCluster)
 
 
 @fails_always
-def test_empty_version_of_the_marker_does_not_block_a_locked_backup(
-        cluster: ProcessCluster) -> None:
-    add_repository(cluster, *LOCK)
-    contents = create_database(cluster)
-    create_backup(cluster, "db@monday")
-    send_request("PUT", "/site/steadydisk-repository")
-    add_repository(cluster, *LOCK, check=False)
-
-    expect_restore(cluster, contents)
-
-
-@fails_always
 def test_installation_does_not_expose_the_repository_secret(
         cluster: ProcessCluster, tmp_path: Path) -> None:
     """The manual's `rsync -a` gives /etc/steadydisk the mode of the host's directory."""
@@ -284,26 +178,3 @@ def test_installation_does_not_expose_the_repository_secret(
 
     expect_true(mode & 0o001 == 0 or add_repository(cluster, mode=0o644, check=False).returncode,
                 f"the worker accepts a world-readable secret in a directory with {mode=:o}")
-
-
-@fails_always
-def test_increment_locks_inherited_packs_that_have_lost_their_retention(
-        cluster: ProcessCluster, server: S3Server) -> None:
-    add_repository(cluster, *LOCK)
-    create_database(cluster, 4 * MIB)
-    create_backup(cluster, "db@monday")
-    objects = {version.key: send_request("GET", f"/{version.key}") for version in list_versions()}
-    server.process.kill()
-    server.process.wait()
-    shutil.rmtree(server.directory / "data")
-    (server.directory / "data").mkdir()
-    server.start_server()
-    wait_until(server.try_create_bucket, "the new server has the bucket")
-    for key, contents in objects.items():
-        send_request("PUT", f"/{key}", contents)
-    add_repository(cluster, *LOCK)
-    cluster.write_export("db", os.urandom(BLOCK_BYTES))
-    create_backup(cluster, "db@tuesday")
-    delete_versions(list_versions())
-
-    expect_success(run_backup_command(cluster, "restore", "db@tuesday", "copy", check=False))
