@@ -2,11 +2,9 @@
 
 import os
 import subprocess
-import time
 from pathlib import Path
 from typing import Any
 
-from known_issues.expectations import STALL_SECONDS, poll_until
 from support.cluster import MIB, Cluster, wait_until
 from support.process_cluster import ProcessCluster
 
@@ -65,13 +63,6 @@ def list_jobs(cluster: Cluster) -> Any:
 def set_backup_schedule(cluster: Cluster, interval: str, backup_count: int = 1) -> None:
     cluster.run_command("snapshot", "schedule", "set", "frequent", "--all", "--every", interval,
                         "--keep", 2, *OFFSITE, "--keep-backups", backup_count)
-
-
-def poll_for_new_backup(cluster: Cluster, timeout_seconds: float = STALL_SECONDS) -> bool:
-    start_time = time.time()
-    return poll_until(
-        lambda: any(int(volume["snapshot_unix_seconds"]) > start_time
-                    for volume in cluster.get_status()["backups"]["volumes"]), timeout_seconds)
 
 
 def delete_volumes(cluster: Cluster, *names: str) -> None:

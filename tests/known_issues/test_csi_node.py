@@ -10,7 +10,7 @@ import pytest
 from conftest import manage_cluster
 from e2e.test_csi_kubelet import NodeVolume
 from known_issues.expectations import expect_true, fails_always, poll_until
-from support.cluster import BINARY, MIB, TIMEOUT_SECONDS, Cluster, run_program, wait_until
+from support.cluster import BINARY, MIB, Cluster, run_program, wait_until
 from support.csi import FILE_SYSTEM, make_capability, run_controller
 from support.kubernetes import Kubernetes
 from support.s3 import enter_network_namespace
@@ -46,18 +46,6 @@ class NodeHost(Kubernetes):
     def mount_new_volume(self, name: str, capability: Any = FILE_SYSTEM) -> NodeVolume:
         return self.mount_volume(self.controller.create_volume(name, SIZE_BYTES, capability),
                                  capability)
-
-    def expect_expansion(self, volume: NodeVolume, target: str) -> None:
-        size = {"required_bytes": 2 * SIZE_BYTES}
-        self.controller.call_method("ControllerExpandVolume", volume_id=volume.id,
-                                    capacity_range=size)
-        request = self.node.messages.NodeExpandVolumeRequest(
-            volume_id=volume.id, volume_path=f"{volume.directory}/{target}", capacity_range=size)
-        # kubelet also sends field 4, staging_target_path, which csi.proto omits.
-        path = volume.staging["staging_target_path"].encode()
-        call = self.node.channel.unary_unary("/csi.v1.Node/NodeExpandVolume").future(
-            request.SerializeToString() + b"\x22%c%s" % (len(path), path), TIMEOUT_SECONDS)
-        expect_true(call.code().name == "OK", f"{call.code().name}: {call.details()}")
 
 
 @pytest.fixture(scope="module")

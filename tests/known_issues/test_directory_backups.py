@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 from known_issues.backup_steps import (
-    GROUP, add_directory_repository, create_backup, list_jobs, run_backup_command,
+    GROUP, add_directory_repository, create_backup, list_backups, list_jobs, run_backup_command,
     start_backup_cluster)
 from known_issues.expectations import (
     expect_success, expect_true, fails_always, fails_sometimes, poll_until)
@@ -80,3 +80,18 @@ def test_group_backup_reports_a_member_without_the_snapshot(
     result = run_backup_command(cluster, "create", *GROUP, "monday", check=False)
 
     expect_true(result.returncode != 0 or "warning" in result.stderr, result.stdout)
+
+
+@fails_always
+def test_prune_without_names_covers_a_repository_that_was_added_again(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    path = start_with_repository(cluster)
+    name, = create_volumes(cluster, 1)
+    for snapshot in ("monday", "tuesday"):
+        create_backup(cluster, f"{name}@{snapshot}")
+    cluster.run_command("repository", "remove", "offsite")
+    add_directory_repository(cluster, path)
+    result = run_backup_command(cluster, "prune", "--keep", 1)
+
+    expect_true(len(list_backups(cluster)) == 1, f"both backups remain: {result.stdout}")

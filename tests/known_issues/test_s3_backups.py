@@ -14,7 +14,7 @@ from known_issues.backup_steps import (
     GROUP, add_directory_repository, create_backup, create_database, delete_volumes, list_backups,
     run_backup_command, set_backup_schedule, start_backup_cluster, wait_for_workers)
 from known_issues.expectations import expect_success, expect_true, fails_always, fails_sometimes
-from known_issues.http_proxy import Reply, Request, forward_to_s3, start_http_server
+from known_issues.http_proxy import Reply, Request, forward_to_s3, make_s3_error, start_http_server
 from known_issues.steps import attach_volume, create_volumes, list_volume_names, run_catalog_restore
 from support.catalog_backup import back_up_catalog
 from support.cluster import BINARY, MIB, TIMEOUT_SECONDS, run_program, run_steadydisk, wait_until
@@ -157,6 +157,9 @@ def test_copied_tombstone_does_not_hide_a_locked_backup(cluster: ProcessCluster)
     add_repository(cluster, *LOCK)
     path = add_directory_repository(cluster, cluster.directory / "local", "local")
     contents = create_database(cluster)
+    # The tombstone covers the job numbers between the directory's two backups.
+    cluster.run_command("snapshot", "create", "db@sunday")
+    cluster.run_command("backup", "create", "db@sunday", "--repository", "local")
     create_backup(cluster, "db@monday")
     backup_id = list_backups(cluster, "db")[0]["id"]
     cluster.run_command("backup", "create", "db@monday", "--repository", "local")
@@ -178,3 +181,21 @@ def test_installation_does_not_expose_the_repository_secret(
 
     expect_true(mode & 0o001 == 0 or add_repository(cluster, mode=0o644, check=False).returncode,
                 f"the worker accepts a world-readable secret in a directory with {mode=:o}")
+
+
+@fails_always
+def test_bucket_at_its_quota_can_be_pruned(cluster: ProcessCluster) -> None:
+    is_full = False
+
+    def handle_request(request: Request) -> Reply:
+        nonlocal is_full
+        is_full = is_full and request.method != "DELETE"
+        if is_full and request.method == "PUT":
+            return make_s3_error(400, "XMinioAdminBucketQuotaExceeded")
+        return forward_to_s3(request)
+    add_proxied_repository(cluster, handle_request)
+    create_database(cluster)
+    create_backup(cluster, "db@monday")
+    is_full = True
+
+    expect_success(run_backup_command(cluster, "prune", "db", "--keep", 0, check=False))

@@ -7,8 +7,8 @@ from typing import Any, Callable
 
 from known_issues.backup_steps import (
     GROUP, OFFSITE, add_directory_repository, create_backup, run_backup_command)
-from known_issues.expectations import expect_true, fails_always
-from known_issues.steps import BLOCK_BYTES, attach_volume
+from known_issues.expectations import expect_true, fails_always, fails_sometimes, poll_until
+from known_issues.steps import BLOCK_BYTES, NEW_BLOCK, attach_volume
 from support.catalog_backup import back_up_catalog
 from support.cluster import MIB, Cluster, wait_until
 
@@ -81,3 +81,21 @@ def test_resumed_standby_reports_only_a_recovery_point_that_exists(
     result = target.run_command("standby", "promote", "db", check=False)
 
     expect_true(result.returncode == 0 or snapshot is None, f"{snapshot=}, but {result.stderr}")
+
+
+@fails_sometimes
+def test_demoted_site_ignores_outdated_backups_of_the_former_site(
+        make_cluster: MakeCluster) -> None:
+    first, second = start_sites(make_cluster)
+    first.create_attached_volume("db", MIB)
+    create_backup(first, "db@seed")
+    second.run_command("standby", "create", "db", *OFFSITE, *MAX_LAG)
+    second.run_command("standby", "promote", "db")
+    second.write_export(attach_volume(second, "db"), NEW_BLOCK)
+    second.run_command("volume", "detach", "db", "--force")
+    second.run_command("standby", "demote", "db", *OFFSITE, *MAX_LAG)
+    time.sleep(3)  # The standby polls the repository for the first time.
+    create_backup(first, "db@outdated")
+
+    expect_true(not poll_until(lambda: get_standby(second)["snapshot"] == "outdated"),
+                "the standby has replaced its write with contents from before the failover")
