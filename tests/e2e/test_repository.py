@@ -416,14 +416,15 @@ def test_manual_backup_of_a_scheduled_snapshot_outlives_the_schedules_own(
     repository.write_range(0, MIB)
     set_schedule()
     try:
-        wait_until(repository.list_snapshots, "a scheduled backup exists")
+        wait_until(lambda: repository.get_newest_backup().get("snapshot"), "a backup exists")
         cluster.run_command("snapshot", "schedule", "delete", name)
         wait_until(lambda: not cluster.query_json("backup", "jobs"), "the jobs have ended")
         snapshot = repository.get_newest_backup()["snapshot"]
         assert repository.create_backup(snapshot) == 0
         set_schedule()
-        wait_until(lambda: repository.list_snapshots()[-1] != snapshot, "a later backup exists")
-        later_snapshot = repository.list_snapshots()[-1]
+        wait_until(lambda: repository.get_newest_backup()["snapshot"] != snapshot,
+                   "a later backup exists")
+        later_snapshot = repository.get_newest_backup()["snapshot"]
         wait_until(lambda: later_snapshot not in repository.list_snapshots(), "it is pruned")
     finally:
         cluster.run_command("snapshot", "schedule", "delete", name, check=False)
