@@ -462,6 +462,10 @@ def test_consistency_group_is_visible_and_restored_as_one_cut(repository, shared
     repository.run_backup("create", "--consistency-group", group, "second")
     assert [backup["volume"] for backup in repository.run_backup("list")] == volumes
 
+    cluster.run_command("snapshot", "delete", f"{volumes[1]}@first")
+    assert_failure(repository.try_backup("create", "--consistency-group", group, "first"),
+                   f"'{volumes[1]}' of consistency group")
+
 
 def test_group_recovers_from_lost_bases_and_its_partial_restore_fails(
         repository: Repository, shared_cluster: Cluster) -> None:

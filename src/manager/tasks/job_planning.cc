@@ -41,14 +41,35 @@ Result<> select_snapshots(ClusterState& state, const proto::BackupSelection& sel
   return result;
 }
 
+bool has_joined_before(const VolumeState& volume, const proto::SnapshotRecord& snapshot) {
+  return std::max(volume.record.id(), volume.record.join_id()) < snapshot.id();
+}
+
+// Fails if a volume that was in `group` when `snapshot` was taken lacks a snapshot of that name.
+Result<> check_group_complete(ClusterState& state, const std::string& group,
+                              const proto::SnapshotRecord& snapshot) {
+  if (!snapshot.imported_cut_identity().empty() || is_recovered_snapshot(snapshot)) {
+    return {};
+  }
+  for (const VolumeState* volume : state.list_consistency_group(group)) {
+    if (has_joined_before(*volume, snapshot) &&
+        !find_ready_snapshot(state, volume->record.name(), snapshot.name())) {
+      return make_error(ErrorCode::kNotFound,
+                        "volume '{}' of consistency group '{}' has no snapshot '{}'; name the "
+                        "other snapshots to back up only those",
+                        volume->record.name(), group, snapshot.name());
+    }
+  }
+  return {};
+}
+
 // Omits the volumes that have joined since the snapshot. The members import a cut one by one, so
 // the ids prove nothing for an imported snapshot.
 size_t count_group_volumes(ClusterState& state, const std::string& group,
                            const proto::SnapshotRecord& snapshot) {
   return std::ranges::count_if(state.list_consistency_group(group), [&](const VolumeState* volume) {
     return !snapshot.imported_cut_identity().empty() || is_recovered_snapshot(snapshot) ||
-           std::max(volume->record.id(), volume->record.join_id()) < snapshot.id() ||
-           volume->snapshots.contains(snapshot.name());
+           has_joined_before(*volume, snapshot) || volume->snapshots.contains(snapshot.name());
   });
 }
 
@@ -64,6 +85,12 @@ Result<Jobs> plan_backups(ClusterState& state, const proto::StartJobs::Backups& 
   Jobs jobs;
   std::map<std::pair<uint64_t, std::string>, size_t> indexes_by_cut;
   for (const auto& [key, snapshot] : snapshots) {
+    if (!request.consistency_group().empty()) {
+      if (Result<> complete = check_group_complete(state, request.consistency_group(), *snapshot);
+          !complete) {
+        return tl::unexpected(complete.error());
+      }
+    }
     const proto::VolumeRecord& record = state.get_volume(snapshot->volume_id()).record;
     const std::string cut = get_cut_identity(*snapshot);
     const size_t index =
