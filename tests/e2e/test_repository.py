@@ -416,14 +416,15 @@ def test_manual_backup_of_a_scheduled_snapshot_outlives_the_schedules_own(
     repository.write_range(0, MIB)
     set_schedule()
     try:
-        wait_until(repository.list_snapshots, "a scheduled backup exists")
+        wait_until(lambda: repository.get_newest_backup().get("snapshot"), "a backup exists")
         cluster.run_command("snapshot", "schedule", "delete", name)
         wait_until(lambda: not cluster.query_json("backup", "jobs"), "the jobs have ended")
         snapshot = repository.get_newest_backup()["snapshot"]
         assert repository.create_backup(snapshot) == 0
         set_schedule()
-        wait_until(lambda: repository.list_snapshots()[-1] != snapshot, "a later backup exists")
-        later_snapshot = repository.list_snapshots()[-1]
+        wait_until(lambda: repository.get_newest_backup()["snapshot"] != snapshot,
+                   "a later backup exists")
+        later_snapshot = repository.get_newest_backup()["snapshot"]
         wait_until(lambda: later_snapshot not in repository.list_snapshots(), "it is pruned")
     finally:
         cluster.run_command("snapshot", "schedule", "delete", name, check=False)
@@ -460,6 +461,10 @@ def test_consistency_group_is_visible_and_restored_as_one_cut(repository, shared
     assert_job_failure(repository.try_backup("verify", volumes[0]), "is not committed")
     repository.run_backup("create", "--consistency-group", group, "second")
     assert [backup["volume"] for backup in repository.run_backup("list")] == volumes
+
+    cluster.run_command("snapshot", "delete", f"{volumes[1]}@first")
+    assert_failure(repository.try_backup("create", "--consistency-group", group, "first"),
+                   f"'{volumes[1]}' of consistency group")
 
 
 def test_group_recovers_from_lost_bases_and_its_partial_restore_fails(
