@@ -24,3 +24,9 @@ stage and the numbers travel in `JobAssignment`, so after a rollback a 0.3.0 man
 
 **Cost and limits.** A prune that removes something takes a second attempt: one more marker read, and two more catalog
 transactions. A restore that is submitted during the removal's attempt can still lose its source, and then fails.
+
+**Second finding.** A tester (a model) of this fix ran `backup create` while a prune of the same name was waiting to
+select. The backup returned its base as its result, and the prune then removed that. Now a repeated backup is full while
+an earlier prune names the base or keeps nothing. A copy of the manifest would be cheaper, but a 0.3.0 worker cannot
+write one, and prunes wait longest beside such workers. Test:
+`JobTest.RepeatedBackupDoesNotReuseABaseThatAnEarlierPruneNames`.

@@ -39,3 +39,19 @@ of a prune omit it, no tombstone has a gap for it, and:
 
 - it preceded the tracking, which began over an hour ago, or over 1,000 later backups had no prune; or
 - a 0.3.0 leader recorded it without changing the newest backup, because its snapshot was older.
+
+**Further findings**, by a tester (a model) of this fix:
+
+- *The removal ignored its selection's listing*, which another attempt had made. So two short listings lost an untracked
+  backup. A selection now returns the newest 1,000 usable backups that the record lacks, and the manager adds them.
+  Tests: `AttemptTest.SelectionReportsTheBackupsThatTheCatalogDoesNotExpect` and
+  `JobTest.RemovalExpectsTheBackupsThatItsSelectionHasListed`.
+- *One short listing erased earlier removals.* In the first hour of tracking, a prune copies them from its first listing
+  to its own tombstone, and it deleted the older tombstone regardless. Later prunes took the removed backups for lost. A
+  prune now deletes tombstones only if its own cover all that it lists. Test:
+  `FaultTest.PruneKeepsEarlierRemovalsThatItsFirstListingOmits`.
+- *An emptied repository reset only the cluster that wrote the new marker.* `repository add` now also resets the record if
+  each of the 8 oldest lineages has lost its oldest expected object, as a GET shows, and all earlier ones. An id in the
+  marker would need a new catalog field, and would miss a marker that was kept. It costs one GET. If a volume's first
+  backup follows the erasure and is among those 8, `repository remove` is needed. Tests:
+  `test_added_again_repository_forgets_erased_backups_despite_its_marker` and `AttemptTest.InitializationTakes*`.

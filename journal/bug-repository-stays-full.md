@@ -17,3 +17,12 @@ and `JobTest.FailedScheduledBackupIsFollowedByAPrune`.
 
 **Cost and limits.** A bucket at a hard quota still needs that quota raised. Under Object Lock, the packs of failed
 attempts stay until their lock ends.
+
+**Further findings**, by a tester (a model) of this fix:
+
+- *Prunes with nothing to delete used up the reserve*, with two tombstones for each volume. Such a prune now succeeds
+  when it lacks space, and leaves the reserve. The test of the full directory checks that.
+- *Each failed attempt of a group's backup left its earlier members*, whose manifests kept their packs. A schedule's prune
+  now removes its uncommitted members since the last prune, if the catalog has not recorded their success and a GET finds
+  no commit. Older, locked and manual ones still expire with the keep count, or by name. Test:
+  `AttemptTest.SchedulePrunesOnlyTheMembersOfItsFailedGroupBackups`.

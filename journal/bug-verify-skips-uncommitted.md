@@ -17,3 +17,9 @@ gets a warning, unless its snapshot has another backup.
 
 **Cost and limits.** Without that evidence, a lost commit cannot be told from a running job's, so the exit status stays
 0.
+
+**Second finding.** A tester (a model) of this fix interrupted a group's backup, and pruned the successful retry by id.
+`verify` then failed for the interrupted attempt, because a later increment had that snapshot as its base. An increment
+is now evidence only if it references a pack of that job. So a member without changes, or one whose packs the increment
+has compacted, gets only the warning once the catalog has forgotten it. Test:
+`AttemptTest.IncrementOfARetryDoesNotMakeTheInterruptedAttemptDamage`.

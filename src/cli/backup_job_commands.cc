@@ -82,6 +82,10 @@ Result<> report_batch(const CommandContext& context, const JobArguments& argumen
           return make_error(ErrorCode::kNotFound, "repository '{}' has no such backup",
                             arguments.repository);
         }
+        if (needs_match && batch.totals().backup_count() == 0 &&
+            batch.first_error_code() == static_cast<uint32_t>(ErrorCode::kNotFound)) {
+          return make_error(ErrorCode::kNotFound, "{}", fmt::join(batch.errors(), "\n  "));
+        }
         return print_finished_batch(context, batch);
       });
 }

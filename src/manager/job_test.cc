@@ -436,6 +436,33 @@ TEST_F(JobTest, PruneThatIsCancelledDuringItsSelectionGetsNoRemoval) {
   EXPECT_THAT(get_batch(batch_id).warnings(), IsEmpty());
 }
 
+TEST_F(JobTest, RepeatedBackupDoesNotReuseABaseThatAnEarlierPruneNames) {
+  complete_backup("a");
+  worker_.supports_prune_stages = false;
+  world_.run_for(2s);
+  for (const std::string name : {"b", "a"}) {
+    start_prune("selections { volume: 'v0' snapshot: '" + name + "' }");
+    start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+    const auto [attempt_id, job] = wait_for_attempt();
+    ASSERT_TRUE(job.has_backup());
+    EXPECT_EQ(job.volumes(0).base_snapshot(), name == "a" ? "" : "a");
+    worker_.finish_attempt(attempt_id);
+    world_.run_for(100ms);
+  }
+}
+
+TEST_F(JobTest, RemovalExpectsTheBackupsThatItsSelectionHasListed) {
+  const uint64_t number = complete_backup("a");
+  start_prune("selections { volume: 'v0' snapshot: 'a' }");
+  const proto::JobAssignment selection = wait_for_assignment();
+  const std::string lineage = selection.job().volumes(0).lineage();
+  proto::JobResult result;
+  (*result.mutable_prune_selection()->mutable_lineages())[lineage].add_numbers(number);
+  result.mutable_page()->add_backups()->set_id(lineage + "/1");
+  worker_.finish_attempt(selection.attempt_id(), result);
+  EXPECT_THAT(get_state(wait_for_assignment()).backup_job_numbers(), ElementsAre(1, number));
+}
+
 TEST_F(JobTest, TruncatedSelectionIsContinued) {
   complete_backup("a");
   const uint64_t batch_id = start_prune("selections { volume: 'v0' } keep_count: 1");

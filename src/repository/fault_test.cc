@@ -254,6 +254,19 @@ TEST_F(FaultTest, PruneKeepsWhatAnUntrackedBackupMayNeed) {
   EXPECT_EQ(store_.objects.size(), 2);
 }
 
+TEST_F(FaultTest, PruneKeepsEarlierRemovalsThatItsFirstListingOmits) {
+  ASSERT_TRUE(is_success(prune_backups(4, {})));
+  const PruneOptions options{.expected = {{}, 4}, .first_job_number = 5};
+  ASSERT_TRUE(is_success(prune_lineage(store_, {"a", 6}, {1}, 0, options)));
+  const std::string tombstone = format_object_key({{"a", 7}, ObjectKind::kTombstone});
+  store_.is_unlisted = [&](const std::string&) { return !store_.objects.contains(tombstone); };
+  ASSERT_TRUE(is_success(prune_lineage(store_, {"a", 7}, {}, 0, options)));
+  store_.is_unlisted = nullptr;
+  EXPECT_TRUE(is_success(prune_lineage(store_, {"a", 8}, {}, 0, options)));
+  EXPECT_FALSE(store_.objects.contains(tombstone));
+  EXPECT_EQ(restore_listed_backups(), (std::set<uint64_t>{2, 3}));
+}
+
 TEST_F(FaultTest, LostManifestStopsPrunesUntilOneNamesIt) {
   ASSERT_TRUE(is_success(prune_backups(4, {})));
   store_.objects.erase(format_object_key({{"a", 2}}));

@@ -10,6 +10,16 @@
 namespace steadydisk::repository {
 namespace {
 
+using PackSet = absl::flat_hash_set<std::pair<uint64_t, uint32_t>>;  // Job numbers and indexes.
+
+void insert_packs(const Manifest& manifest, PackSet& packs) {
+  for (const Layer& layer : manifest.layers) {
+    for (const PackReference& pack : layer) {
+      packs.emplace(pack.job_number, pack.pack_index);
+    }
+  }
+}
+
 class Pruner {
  public:
   Pruner(ObjectStore& store, const JobId& job, const PruneOptions& options)
@@ -66,11 +76,7 @@ class Pruner {
       }
       ++summary_.remaining_backup_count;
       garbage_jobs.erase({id.number, id.number + 1});
-      for (const Layer& layer : manifest->layers) {
-        for (const PackReference& pack : layer) {
-          needed_packs_.emplace(pack.job_number, pack.pack_index);
-        }
-      }
+      insert_packs(*manifest, needed_packs_);
     }
     for (const Interval interval : garbage_jobs.get_intervals()) {
       pruned_jobs_.insert(interval);
@@ -85,10 +91,14 @@ class Pruner {
     if (!lineage) {
       return tl::unexpected(lineage.error());
     }
+    // If an earlier listing has omitted a tombstone, this job's do not replace the older ones.
+    IntervalSet uncovered_jobs = lineage->get_pruned_jobs();
+    uncovered_jobs.erase_all(pruned_jobs_);
     // Manifests come first, so that none lacks packs if the tombstones are lost.
     for (const auto kind : {ObjectKind::kManifest, ObjectKind::kPack, ObjectKind::kTombstone}) {
       for (const auto& [object_key, object] : lineage->get_objects()) {
-        if (object.name.kind != kind || !is_garbage(object.name)) {
+        if (object.name.kind != kind || !is_garbage(object.name) ||
+            (kind == ObjectKind::kTombstone && !uncovered_jobs.empty())) {
           continue;
         }
         if (kind == ObjectKind::kPack && !object.name.is_partial &&
@@ -151,7 +161,7 @@ class Pruner {
   const PruneOptions& options_;
   ExpectedJobs expected_;  // With the jobs of the first listing.
   IntervalSet pruned_jobs_;
-  absl::flat_hash_set<std::pair<uint64_t, uint32_t>> needed_packs_;
+  PackSet needed_packs_;
   PruneSummary summary_;
 };
 
@@ -193,6 +203,25 @@ Result<> check_not_locked(const BackupHeader& header, uint64_t now_unix_seconds)
                       header.retain_until_unix_seconds);
   }
   return {};
+}
+
+Result<bool> has_garbage(const Lineage& lineage, uint64_t first_job_number) {
+  PackSet needed_packs;
+  for (const JobId& id : lineage.get_backup_ids()) {
+    const Result<Manifest> manifest = lineage.read_manifest(id.number);
+    if (!manifest) {
+      return tl::unexpected(manifest.error());
+    }
+    insert_packs(*manifest, needed_packs);
+  }
+  return std::ranges::any_of(lineage.get_objects(), [&](const auto& entry) {
+    const ObjectName& name = entry.second.name;
+    return name.is_partial ||
+           (name.kind == ObjectKind::kManifest &&
+            lineage.get_pruned_jobs().contains(name.job.number)) ||
+           (name.kind == ObjectKind::kPack && name.job.number >= first_job_number &&
+            !needed_packs.contains({name.job.number, name.index}));
+  });
 }
 
 Result<PruneSummary> prune_lineage(ObjectStore& store, const JobId& job,

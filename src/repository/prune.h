@@ -38,6 +38,9 @@ Result<> check_listing(const Lineage& lineage, const JobId& job, const ExpectedJ
 // Fails if the backup's object lock ends after `now_unix_seconds`.
 Result<> check_not_locked(const BackupHeader& header, uint64_t now_unix_seconds);
 
+// True if a prune that removes no backup would delete more than tombstones. Blocks.
+Result<bool> has_garbage(const Lineage& lineage, uint64_t first_job_number);
+
 // Removes the backups `removed_job_numbers` and every older job without a manifest from the
 // lineage of `job`, and deletes the objects that no remaining backup needs. Blocks.
 //

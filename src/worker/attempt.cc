@@ -2,15 +2,48 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <string>
+
 #include "control/job_description.h"
+#include "repository/format/markers.h"
 #include "repository/lineage.h"
 #include "worker/repository_access.h"
+#include "worker/shared_damage.h"
 
 namespace steadydisk::worker {
 namespace {
 
 // Longer than the clock skew that an S3 server tolerates.
 constexpr uint64_t kMarkerLockSeconds = 1800;
+
+// True if the oldest object that `state` expects is lost, and so is each object before it.
+bool is_lineage_erased(repository::ObjectStore& store, const std::string& name,
+                       const proto::LineageState& state) {
+  repository::ObjectName oldest{{name, state.prune_job_number()},
+                                repository::ObjectKind::kTombstone,
+                                repository::kCumulativeTombstoneIndex};
+  if (state.prune_job_number() == 0 && !state.backup_job_numbers().empty()) {
+    oldest = {{name, state.backup_job_numbers(0)}};
+  }
+  const Result<std::string> first_byte =
+      store.get_object({repository::format_object_key(oldest), ""}, {0, 1});
+  if (first_byte || first_byte.error().code != ErrorCode::kNotFound) {
+    return false;
+  }
+  const auto lineage = repository::Lineage::load_lineage(store, name);
+  return lineage && !lineage->get_pruned_jobs().contains(oldest.job.number) &&
+         (lineage->get_objects().empty() ||
+          lineage->get_objects().begin()->second.name.job.number > oldest.job.number);
+}
+
+// The marker does not show it if another cluster, or an interrupted request, has written a new one.
+bool is_emptied(const Attempt& attempt) {
+  const auto& lineages = attempt.assignment.lineages();
+  return !lineages.empty() && std::all_of(lineages.begin(), lineages.end(), [&](const auto& entry) {
+    return is_lineage_erased(attempt.store, entry.first, entry.second);
+  });
+}
 
 Result<> run_kind(Attempt& attempt) {
   switch (attempt.get_job().kind_case()) {
@@ -19,7 +52,12 @@ Result<> run_kind(Attempt& attempt) {
         return run_backup(attempt);
       });
     case proto::Job::kRestore:
-      return run_restore(attempt);
+      return run_restore(attempt).map_error([&](Error error) {
+        if (const auto& ids = attempt.result.damaged_backup_ids(); !ids.empty()) {
+          report_shared_damage(attempt, {{split_backup_id(ids[0]).first, error.message}});
+        }
+        return error;
+      });
     case proto::Job::kVerify:
       return run_verification(attempt);
     case proto::Job::kPrune:
@@ -38,7 +76,9 @@ Result<> run_kind(Attempt& attempt) {
                                    attempt.assignment.repository().lock_seconds() == 0
                                        ? 0
                                        : attempt.start_unix_seconds + kMarkerLockSeconds)
-          .map([&](bool was_missing) { attempt.result.set_has_created_marker(was_missing); });
+          .map([&](bool was_missing) {
+            attempt.result.set_has_created_marker(was_missing || is_emptied(attempt));
+          });
     case proto::Job::KIND_NOT_SET:
       break;
   }

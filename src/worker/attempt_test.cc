@@ -21,6 +21,7 @@ using repository::Image;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::UnorderedElementsAre;
 
 // Starts with the chain of backups 1, 2 and 3, of the snapshots s1, s2 and s3. The first two are
 // members of a group.
@@ -131,6 +132,19 @@ TEST_F(AttemptTest, IgnoredLockIsRefusedAndAnEmptyMarkerCounts) {
   EXPECT_TRUE(check_marker(store));
 }
 
+TEST_F(AttemptTest, InitializationTakesNeitherAShortListingNorOneLostObjectForAnErasure) {
+  assignment_.mutable_job()->mutable_initialize();
+  get_state().add_backup_job_numbers(2);
+  store_.is_unlisted = [](const std::string&) { return true; };
+  EXPECT_FALSE(run_attempt().has_created_marker());
+  store_.is_unlisted = nullptr;
+  store_.objects.erase(get_manifest_key(2));
+  EXPECT_FALSE(run_attempt().has_created_marker());
+  std::erase_if(store_.objects,
+                [](const auto& object) { return object.first.starts_with("lineages/"); });
+  EXPECT_TRUE(run_attempt().has_created_marker());
+}
+
 TEST_F(AttemptTest, VerificationSkipsNoBackupThatItsListingsOmit) {
   ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {}, 0));
   for (int complete_count = 0; complete_count < 3; ++complete_count) {
@@ -154,6 +168,76 @@ TEST_F(AttemptTest, VerificationOfOneIdIgnoresTheDamageOfTheNewestBackup) {
   job.mutable_selection()->set_id(lineage_ + "/1");
   job.add_expected_ids(lineage_ + "/3");
   EXPECT_EQ(run_attempt().error(), "");
+}
+
+TEST_F(AttemptTest, VerificationReportsEveryBackupThatReferencesTheCorruptPack) {
+  const auto base = repository::BackupReader::open_backup(store_, {lineage_, 3});
+  auto request = repository::make_request({lineage_, 4}, 3, 2);
+  request.header.snapshot = base->get_manifest().header.snapshot;
+  ASSERT_TRUE(repository::copy_backup(store_, request));
+  store_.objects.at(format_object_key({{lineage_, 3}, repository::ObjectKind::kPack})).front() ^= 1;
+  EXPECT_THAT(verify_volume().damaged_backup_ids(),
+              UnorderedElementsAre(lineage_ + "/3", lineage_ + "/4"));
+
+  store_.objects.at(format_object_key({{lineage_, 1}, repository::ObjectKind::kPack})).front() ^= 1;
+  assignment_.mutable_job()->mutable_verify()->mutable_selection()->set_id(lineage_ + "/2");
+  EXPECT_THAT(
+      run_attempt().damaged_backup_ids(),
+      UnorderedElementsAre(lineage_ + "/1", lineage_ + "/2", lineage_ + "/3", lineage_ + "/4"));
+}
+
+TEST_F(AttemptTest, SelectionReportsTheBackupsThatTheCatalogDoesNotExpect) {
+  get_state().add_backup_job_numbers(3);
+  store_.objects.erase("groups/1");
+  assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
+  EXPECT_THAT(run_attempt().page().backups(),
+              ElementsAre(testing::Property(&proto::BackupInfo::id, lineage_ + "/2")));
+}
+
+TEST_F(AttemptTest, PruneFailsIfOneNameMatchesNoBackup) {
+  proto::PruneJob& prune = assign_prune(proto::JobAssignment::SELECT);
+  prune.add_removals()->set_snapshot("absent");  // As with --all, which need not match each volume.
+  EXPECT_EQ(run_attempt().error(), "");
+  for (const char* snapshot : {"s1", "typo"}) {
+    proto::BackupSelection& removal = *prune.add_removals();
+    removal.set_volume("disk");
+    removal.set_snapshot(snapshot);
+  }
+  EXPECT_THAT(run_attempt().error(), HasSubstr("no such backup: 'disk@typo'"));
+}
+
+TEST_F(AttemptTest, SchedulePrunesOnlyTheMembersOfItsFailedGroupBackups) {
+  // 9 has failed. 4 precedes the last prune, 6 has succeeded, 7 is manual and 8 has a commit.
+  for (const uint32_t number : {4, 6, 7, 8, 9}) {
+    auto request = repository::make_request({lineage_, number}, 0, 2);
+    request.header.snapshot.cut_identity = "cut";
+    request.header.snapshot.schedule = number == 7 ? "" : "nightly";
+    request.header.group_commit_id = std::to_string(number);
+    ASSERT_TRUE(write_image(store_, request, {}, {9, number}));
+    ASSERT_TRUE(number != 4 || repository::prune_lineage(store_, {lineage_, 5}, {}, 0));
+  }
+  get_state().set_prune_job_number(5);
+  get_state().add_backup_job_numbers(6);
+  ASSERT_TRUE(repository::commit_group(store_, {"8", {{lineage_, 8}}}));
+  store_.is_unlisted = [](const std::string& key) { return key == "groups/8"; };
+  assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
+  assignment_.mutable_job()->set_schedule("nightly");
+  const proto::JobResult result = run_attempt();
+  ASSERT_TRUE(result.has_prune_selection());
+  EXPECT_THAT(result.prune_selection().lineages().at(lineage_).numbers(), ElementsAre(9));
+}
+
+TEST_F(AttemptTest, IncrementOfARetryDoesNotMakeTheInterruptedAttemptDamage) {
+  for (const uint32_t number : {4, 5}) {
+    auto request = repository::make_request({lineage_, number}, 3, 2);
+    request.header.snapshot.identity = "5";
+    request.header.snapshot.cut_identity = "cut";
+    request.header.group_commit_id = number == 4 ? "interrupted" : "";
+    ASSERT_TRUE(write_image(store_, request, {9, 3}, {9, 5}));
+  }
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 6}, 5, 2), {9, 5}, {6, 5}));
+  ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 7}, {5}, 0));
+  EXPECT_EQ(verify_volume().error(), "");
 }
 
 TEST_F(AttemptTest, VerificationReportsALostGroupCommit) {

@@ -22,6 +22,8 @@ using repository::Lineage;
 
 // The manager stores the selection in the job's record.
 constexpr int kMaxSelectedBackupCount = 10'000;
+// Of a lineage, whose record keeps no more.
+constexpr int kMaxReportedBackupCount = 1000;
 
 ExpectedJobs get_expected_jobs(const Attempt& attempt, const proto::JobVolume& volume) {
   const proto::LineageState& state = attempt.get_lineage_state(volume.lineage());
@@ -72,6 +74,65 @@ Result<> add_listed_backups(Attempt& attempt, const proto::JobVolume& volume,
   return result;
 }
 
+// A misspelled name must not pass because another one matches.
+Result<> check_names_match(const proto::PruneJob& prune, const BackupListing& listing) {
+  if (prune.removals_size() > kMaxSelectedBackupCount) {
+    return {};  // An earlier part of a truncated selection may have removed the backup.
+  }
+  const std::vector<repository::BackupHeader> headers = list_headers(listing);
+  for (const proto::BackupSelection& removal : prune.removals()) {
+    if (!removal.volume().empty() && removal.id().empty() &&
+        std::ranges::none_of(headers,
+                             [&](const auto& header) { return is_selected(removal, header); })) {
+      return make_error(ErrorCode::kNotFound, "the repository has no such backup: '{}'",
+                        format_selection(removal));
+    }
+  }
+  return {};
+}
+
+// Selects the members that the failed attempts of the schedule's group backups have written since
+// the last prune. The catalog expects each backup of that period that has succeeded.
+Result<> add_failed_members(const Attempt& attempt, const proto::JobVolume& volume,
+                            const BackupListing& listing, std::set<uint64_t>& numbers) {
+  const proto::LineageState& state = attempt.get_lineage_state(volume.lineage());
+  const ExpectedJobs expected = get_expected_jobs(attempt, volume);
+  const std::string& schedule = attempt.get_job().schedule();
+  for (const repository::UnusableBackup& backup : listing.unusable_backups) {
+    const uint64_t number = backup.id.number;
+    if (schedule.empty() || !backup.header || !is_uncommitted(backup) ||
+        backup.header->snapshot.schedule != schedule ||
+        number < std::max(expected.prune_number, state.first_tracked_job_number()) ||
+        std::ranges::count(expected.backup_numbers, number) > 0 ||
+        !repository::check_not_locked(*backup.header, attempt.start_unix_seconds)) {
+      continue;
+    }
+    // A listing can omit the commit.
+    const Result<std::string> first_byte = attempt.store.get_object(
+        {repository::format_group_commit_key(backup.header->group_commit_id), ""}, {0, 1});
+    if (!first_byte && first_byte.error().code == ErrorCode::kNotFound) {
+      numbers.insert(number);
+    } else if (!first_byte && first_byte.error().code == ErrorCode::kUnavailable) {
+      return tl::unexpected(first_byte.error());
+    }
+  }
+  return {};
+}
+
+// The manager adds them to the expected backups, against which the removal checks its listings.
+void report_unexpected_backups(Attempt& attempt, const proto::JobVolume& volume,
+                               const BackupListing& listing) {
+  const ExpectedJobs expected = get_expected_jobs(attempt, volume);
+  int count = 0;
+  for (auto header = listing.backups.rbegin();
+       header != listing.backups.rend() && count < kMaxReportedBackupCount; ++header) {
+    if (std::ranges::count(expected.backup_numbers, header->id.number) == 0) {
+      attempt.result.mutable_page()->add_backups()->set_id(repository::format_job_id(header->id));
+      ++count;
+    }
+  }
+}
+
 // Writes nothing. Adds the listed jobs to `listed_jobs`.
 Result<std::set<uint64_t>> select_job_numbers(Attempt& attempt, const proto::JobVolume& volume,
                                               ExpectedJobs& listed_jobs) {
@@ -94,7 +155,13 @@ Result<std::set<uint64_t>> select_job_numbers(Attempt& attempt, const proto::Job
        std::ranges::count(listing->unusable_backups, base, &repository::UnusableBackup::id) > 0)) {
     attempt.result.add_damaged_backup_ids(repository::format_job_id(base));
   }
-  return add_listed_backups(attempt, volume, *listing, numbers).map([&] { return numbers; });
+  report_unexpected_backups(attempt, volume, *listing);
+  const BackupListing older =
+      omit_newer_backups(*listing, attempt.get_lineage_state(volume.lineage()));
+  return check_names_match(attempt.get_job().prune(), older)
+      .and_then([&] { return add_failed_members(attempt, volume, older, numbers); })
+      .and_then([&] { return add_listed_backups(attempt, volume, *listing, numbers); })
+      .map([&] { return numbers; });
 }
 
 void report_summary(Attempt& attempt, const proto::JobVolume& volume,
@@ -143,6 +210,17 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
         totals.set_backup_count(totals.backup_count() + removal.job_numbers.size());
         commit_ids.merge(summary.group_commit_ids);
         report_summary(attempt, volume, summary);
+      })
+      .or_else([&](const Error& error) -> Result<> {
+        // The failure would release the reserve, and tombstones that free nothing would fill it.
+        const bool is_unnecessary =
+            error.code == ErrorCode::kNoSpace && removal.job_numbers.empty() &&
+            !Lineage::load_lineage(attempt.store, volume.lineage())
+                 .and_then([&](const Lineage& lineage) {
+                   return repository::has_garbage(lineage, options.first_job_number);
+                 })
+                 .value_or(true);
+        return is_unnecessary ? Result<>() : tl::unexpected(error);
       });
 }
 

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -10,6 +11,7 @@
 #include "control/job_description.h"
 #include "worker/attempt.h"
 #include "worker/backup_selection.h"
+#include "worker/shared_damage.h"
 #include "worker/stream_conversion.h"
 
 namespace steadydisk::worker {
@@ -80,13 +82,29 @@ void add_unlisted_ids(const std::vector<repository::Lineage>& lineages,
 }
 
 // Tells a lost commit from that of a running or interrupted job, as far as that is possible.
-// Only a successful backup becomes a base.
-bool is_commit_lost(const repository::BackupHeader& header,
-                    const repository::BackupListing& listing) {
-  return std::ranges::any_of(listing.backups, [&](const repository::BackupHeader& other) {
-    return other.id.lineage == header.id.lineage && other.id.number > header.id.number &&
-           other.base_identity == header.snapshot.identity;
-  });
+// Only a successful backup becomes a base. The identity does not suffice, since a retry has it too.
+Result<bool> is_commit_lost(const repository::BackupHeader& header,
+                            const repository::BackupListing& listing,
+                            const std::vector<repository::Lineage>& lineages) {
+  const auto lineage =
+      std::ranges::find(lineages, header.id.lineage, &repository::Lineage::get_name);
+  for (const repository::BackupHeader& other : listing.backups) {
+    if (other.id.lineage != header.id.lineage || other.id.number <= header.id.number ||
+        other.base_identity != header.snapshot.identity) {
+      continue;
+    }
+    const Result<repository::Manifest> increment = lineage->read_manifest(other.id.number);
+    if (!increment && increment.error().code != ErrorCode::kNotFound) {
+      return tl::unexpected(increment.error());
+    }
+    if (increment && std::ranges::any_of(increment->layers, [&](const repository::Layer& layer) {
+          return std::ranges::count(layer, header.id.number,
+                                    &repository::PackReference::job_number) > 0;
+        })) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool has_usable_copy(const repository::BackupHeader& header,
@@ -145,7 +163,12 @@ Result<> run_verification(Attempt& attempt) {
     if (may_be_unfinished && has_usable_copy(header, *all_backups)) {
       continue;
     }
-    if (!may_be_unfinished || is_commit_lost(header, *all_backups)) {
+    const Result<bool> is_damaged =
+        may_be_unfinished ? is_commit_lost(header, *all_backups, *lineages) : true;
+    if (!is_damaged) {
+      return tl::unexpected(is_damaged.error());
+    }
+    if (*is_damaged) {
       record_damage(backup.id, backup.error);
     } else {
       attempt.add_warning(fmt::format(
@@ -160,7 +183,9 @@ Result<> run_verification(Attempt& attempt) {
     }
   }
   remove_duplicates(listing.backups);
-  for (size_t index = 0; index < listing.backups.size(); ++index) {
+  std::map<std::string, std::string> read_errors;  // By lineage.
+  Result<> status;
+  for (size_t index = 0; status && index < listing.backups.size(); ++index) {
     const repository::BackupHeader& header = listing.backups[index];
     Result<> verified = read_backup(attempt, header, index, listing.backups.size());
     if (!verified && verified.error().code == ErrorCode::kNotFound) {
@@ -168,13 +193,19 @@ Result<> run_verification(Attempt& attempt) {
     }
     if (!verified && verified.error().code == ErrorCode::kCorruption) {
       record_damage(header.id, verified.error());
-    } else if (!verified) {
-      return verified;
+      read_errors[header.id.lineage] += verified.error().message + "\n";
+    } else {
+      status = verified;
     }
+  }
+  const int unusable_count = attempt.result.damaged_backup_ids_size();
+  report_shared_damage(attempt, read_errors);
+  if (!status) {
+    return status;
   }
   if (first_error) {
     return make_error(first_error->code, "{} (unusable_count={})", first_error->message,
-                      attempt.result.damaged_backup_ids_size());
+                      unusable_count);
   }
   if (attempt.result.totals().backup_count() == 0 && !is_sharded(job.selection())) {
     return tl::unexpected(explain_empty_listing(listing, job.selection()));

@@ -253,10 +253,22 @@ def test_directory_without_a_free_block_can_be_pruned(source_cluster: Cluster,
         repository.create_backup("first")
         with pytest.raises(OSError, match="No space"):
             (tmp_path / "other-file").write_bytes(bytes(2 * MIB))
+        repository.run_backup("prune", repository.name, "--keep", "1")
+        assert list(tmp_path.rglob("steadydisk-reserve")), "the prune has deleted the reserve"
         repository.run_backup("prune", f"{repository.name}@first")
         assert repository.list_files("pack") == []
     finally:
         run_program("umount", tmp_path)
+
+
+def test_added_again_repository_forgets_erased_backups_despite_its_marker(
+        repository: Repository) -> None:
+    repository.take_snapshot("first")
+    repository.create_backup("first")
+    repository.run_backup("prune", repository.name)
+    shutil.rmtree(repository.directory / "lineages")
+    repository.add_to(repository.cluster)
+    repository.run_backup("prune", repository.name)
 
 
 def test_added_again_repository_prunes_the_backups_of_a_deleted_volume(

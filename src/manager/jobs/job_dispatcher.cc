@@ -197,6 +197,7 @@ bool JobDispatcher::assign_job(JobEntry& entry, ConnectionId id, const Worker& w
   assignment.set_attempt_id(context_.queue.allocate_id(job));
   if (job.has_initialize()) {
     *assignment.mutable_repository() = job.initialize().repository();
+    prepare_initialization(context_, job, assignment);
   } else if (const Result<> prepared = prepare_attempt(context_, entry.record, assignment)) {
     *assignment.mutable_repository() =
         context_.repositories.get_entries().at(job.repository()).record;

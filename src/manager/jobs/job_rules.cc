@@ -24,6 +24,7 @@ constexpr Duration kMaxRetryDelay = 5min;
 constexpr int64_t kBatchDeadlineSeconds = 3600;
 // The repository is untrusted, and a job number must not overflow.
 constexpr uint64_t kMaxJobNumberOffset = uint64_t{1} << 62;
+constexpr int kMaxSampledLineageCount = 8;
 
 const proto::Schedule* find_job_schedule(const JobContext& context, const proto::Job& job) {
   const proto::Schedule* schedule = context.find_schedule(job.schedule());
@@ -47,8 +48,26 @@ bool is_replaced_by(const proto::JobRecord& older, const proto::Job& job) {
          older.job().kind_case() == job.kind_case();
 }
 
-Result<> prepare_volume(JobContext& context, const proto::Job& job, uint64_t attempt_id,
+// True if a prune that was requested before the job `job_id` will remove the newest backup.
+bool is_removal_pending(const JobContext& context, const std::string& repository, uint64_t job_id,
+                        const proto::LineageRecord& lineage) {
+  const proto::LineageRecord::Backup& newest = lineage.newest_backup();
+  const auto names_newest = [&](const proto::BackupSelection& removal) {
+    return removal.snapshot() == newest.snapshot() ||
+           split_backup_id(removal.id()).second == newest.job_number();
+  };
+  return std::ranges::any_of(
+      context.queue.list_volume_jobs(lineage.volume_id()), [&](const JobEntry* entry) {
+        const proto::Job& job = entry->record.job();
+        return entry->record.id() < job_id && job.repository() == repository &&
+               ((job.prune().has_keep_count() && job.prune().keep_count() == 0) ||
+                std::ranges::any_of(job.prune().removals(), names_newest));
+      });
+}
+
+Result<> prepare_volume(JobContext& context, const proto::JobRecord& record, uint64_t attempt_id,
                         proto::JobVolume& volume) {
+  const proto::Job& job = record.job();
   const VolumeId id = volume.lineage_volume_id();
   const proto::LineageRecord* lineage = context.repositories.find_lineage(job.repository(), id);
   const proto::SnapshotRecord* snapshot =
@@ -71,9 +90,11 @@ Result<> prepare_volume(JobContext& context, const proto::Job& job, uint64_t att
   volume.set_base_job_number(newest.job_number());
   const proto::SnapshotRecord* base =
       find_snapshot(context, id, newest.snapshot(), newest.identity());
-  const bool has_base = job.has_backup() && !job.backup().is_full() &&
-                        !lineage->needs_full_backup() && base != nullptr && snapshot != nullptr &&
-                        base->epoch() <= snapshot->epoch();
+  // A repeated backup can return its base as its result, which must then outlast earlier prunes.
+  const bool has_base =
+      job.has_backup() && !job.backup().is_full() && !lineage->needs_full_backup() &&
+      base != nullptr && snapshot != nullptr && base->epoch() <= snapshot->epoch() &&
+      (base != snapshot || !is_removal_pending(context, job.repository(), record.id(), *lineage));
   volume.set_base_snapshot(has_base ? newest.snapshot() : "");
   volume.set_base_identity(has_base ? newest.identity() : "");
   return {};
@@ -166,6 +187,15 @@ void update_lineage(JobContext& context, const proto::Job& job, const proto::Job
       highest != result.highest_job_numbers().end() && highest->second >= volume.job_number()) {
     lineage.set_job_number_offset(std::min(highest->second, kMaxJobNumberOffset));
     restart_tracking(lineage, context.leader.get_unix_seconds());
+    context.repositories.save_lineage(lineage);
+  }
+  // A prune's selection has listed these, so its removal must not take them for garbage.
+  if (job.has_prune() && !result.page().backups().empty()) {
+    for (const proto::BackupInfo& listed : result.page().backups()) {
+      if (const auto [name, number] = split_backup_id(listed.id()); name == volume.lineage()) {
+        record_backup(lineage, number);
+      }
+    }
     context.repositories.save_lineage(lineage);
   }
   if (const auto pruned = result.pruned_lineages().find(volume.lineage());
@@ -316,7 +346,7 @@ Result<> prepare_attempt(JobContext& context, proto::JobRecord& record,
                               : Result<>();
         for (proto::JobVolume& volume : *job.mutable_volumes()) {
           if (result && volume.lineage_volume_id() != 0) {
-            result = prepare_volume(context, job, assignment.attempt_id(), volume);
+            result = prepare_volume(context, record, assignment.attempt_id(), volume);
           }
         }
         if (result && job.has_prune()) {
@@ -324,6 +354,21 @@ Result<> prepare_attempt(JobContext& context, proto::JobRecord& record,
         }
         return result;
       });
+}
+
+void prepare_initialization(const JobContext& context, const proto::Job& job,
+                            proto::JobAssignment& assignment) {
+  const auto repository = context.repositories.find_repository(job.repository());
+  if (!repository) {
+    return;
+  }
+  for (const auto& [volume_id, lineage] : (*repository)->lineages) {
+    if (assignment.lineages_size() < kMaxSampledLineageCount &&
+        (lineage.prune_job_number() != 0 || !lineage.backup_job_numbers().empty())) {
+      (*assignment.mutable_lineages())[lineage.name()] =
+          make_lineage_state(lineage, context.leader.get_unix_seconds());
+    }
+  }
 }
 
 void finish_attempt(JobContext& context, JobEntry& entry, proto::JobResult result) {
