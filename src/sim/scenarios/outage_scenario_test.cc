@@ -1,4 +1,5 @@
 #include "sim/scenarios/outage_fixture.h"
+#include "simio/expected_failure.h"
 
 // The latency of writes while several nodes fail.
 namespace steadydisk::sim {
@@ -55,21 +56,37 @@ TEST_F(OutageTest, LargestOfThreeRacksGetsSubstitutes) {
   expect_bounded_latency(3s);
 }
 
-TEST_F(OutageTest, SpareInAFourthRackHidesAStallBesideASlowVoter) {
-  scenario.features = {Feature::kRacks};
-  scenario.rack_count = 4;
-  scenario.rebalance_delay = 1s;
-  scenario.device_profile = DeviceProfile::kNvme;
-  start_cluster(/*volume_count=*/24);
-  cluster->get_nodes()[1]->get_disk().get_options().latency = {5ms, 5ms};
-  run_writes(4s);
-  for (const auto& node : cluster->get_nodes()) {
-    node->get_disk().set_hanging(true);
-    const Duration latency = run_writes(20ms).front().latency;
-    node->get_disk().set_hanging(false);
-    EXPECT_LT(std::max(latency, run_writes(100ms).front().latency) / 1us, 3ms / 1us)
-        << node->get_name();
+class SlowVoterRackTest : public OutageTest {
+ protected:
+  void start_with_slow_voter(size_t rack_count) {
+    scenario.features = {Feature::kRacks};
+    scenario.rack_count = rack_count;
+    scenario.rebalance_delay = 1s;
+    scenario.device_profile = DeviceProfile::kNvme;
+    start_cluster(/*volume_count=*/24);
+    cluster->get_nodes()[1]->get_disk().get_options().latency = {5ms, 5ms};
+    run_writes(4s);
   }
+
+  void expect_hidden_stalls() {
+    for (const auto& node : cluster->get_nodes()) {
+      node->get_disk().set_hanging(true);
+      const Duration latency = run_writes(20ms).front().latency;
+      node->get_disk().set_hanging(false);
+      EXPECT_LT(std::max(latency, run_writes(100ms).front().latency) / 1us, 3ms / 1us)
+          << node->get_name();
+    }
+  }
+};
+
+TEST_F(SlowVoterRackTest, SpareInAFourthRackHidesAStallBesideASlowVoter) {
+  start_with_slow_voter(/*rack_count=*/4);
+  expect_hidden_stalls();
+}
+
+TEST_F(SlowVoterRackTest, SpareOfThreeRacksHidesAStallBesideASlowVoter) {
+  start_with_slow_voter(/*rack_count=*/3);
+  run_expected_failure([&] { expect_hidden_stalls(); });
 }
 
 }  // namespace
