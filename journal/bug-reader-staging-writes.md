@@ -6,7 +6,8 @@
 
 **Cause.** The access mode only prevented formatting.
 
-**Fix.** Such a staging mounts read-only, and neither checks nor grows the file system.
+**Fix.** Such a staging mounts read-only, and neither checks nor grows the file system. A writer's staging at its path gets
+`ALREADY_EXISTS`; an independent tester (a model) showed that it first succeeded, read-only.
 
 **Test.** `test_file_system_with_an_error_is_read_only_for_a_reader_and_then_expanded`.
 

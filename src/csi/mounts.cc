@@ -81,13 +81,19 @@ Result<bool> is_device_blank(const std::string& device_path) {
   });
 }
 
-// Without a journal, which mkfs.ext4 omits below 8 MiB, a crash leaves the blocks and inodes of
-// synchronized files marked as free. e2fsck skips a file system that is clean.
-Result<> repair_file_system(const std::string& device_path) {
-  constexpr int kCorrectedExitCode = 1;
+// All are false unless the primary superblock is ext4's. e2fsck could then revive the backup
+// superblock of an earlier file system.
+struct SuperblockState {
+  bool lacks_journal = false;
+  bool has_recorded_error = false;
+};
+
+Result<SuperblockState> read_superblock_state(const std::string& device_path) {
   // ext4's superblock is little-endian.
   constexpr off_t kSuperblockOffset = 1024;
   constexpr size_t kMagicOffset = 0x38;
+  constexpr size_t kStateOffset = 0x3a;
+  constexpr uint8_t kErrorState = 0x2;
   constexpr size_t kCompatibleFeaturesOffset = 0x5c;
   constexpr uint8_t kJournalFeature = 0x4;
   std::array<uint8_t, 1024> superblock{};
@@ -96,13 +102,37 @@ Result<> repair_file_system(const std::string& device_path) {
       std::ssize(superblock)) {
     return make_error(ErrorCode::kIoError, "cannot read the superblock of {}", device_path);
   }
-  // e2fsck could revive an earlier file system's backup superblock. The mount fails instead.
   if ((superblock[kMagicOffset] | superblock[kMagicOffset + 1] << 8) != EXT4_SUPER_MAGIC) {
-    return {};
+    return SuperblockState();
   }
-  // Without a journal, an ordinary crash also leaves damage that -p does not repair.
-  const bool has_journal = (superblock[kCompatibleFeaturesOffset] & kJournalFeature) != 0;
-  return run_checked({"e2fsck", has_journal ? "-p" : "-y", device_path}, kCorrectedExitCode);
+  return SuperblockState{(superblock[kCompatibleFeaturesOffset] & kJournalFeature) == 0,
+                         (superblock[kStateOffset] & kErrorState) != 0};
+}
+
+// Only the kernel replays a journal, because e2fsck empties it even if the replay's writes fail.
+Result<> mount_repaired_file_system(const std::string& device_path, const fs::path& path,
+                                    const std::vector<std::string>& mount_command) {
+  constexpr int kCorrectedExitCode = 1;
+  const auto repair_and_mount = [&](const char* option) {
+    return run_checked({"e2fsck", option, device_path}, kCorrectedExitCode).and_then([&] {
+      return run_checked(mount_command);
+    });
+  };
+  return read_superblock_state(device_path).and_then([&](const SuperblockState& initial) {
+    // Without a journal, which mkfs.ext4 omits below 8 MiB, a crash leaves the blocks and inodes of
+    // synchronized files marked as free, and -p does not repair that. e2fsck skips a clean one.
+    if (initial.lacks_journal) {
+      return repair_and_mount("-y");
+    }
+    // The mount also copies the journal's error to the superblock, which prevents an expansion.
+    return run_checked(mount_command)
+        .and_then([&] { return read_superblock_state(device_path); })
+        .and_then([&](const SuperblockState& mounted) {
+          return mounted.has_recorded_error
+                     ? unmount_path(path).and_then([&] { return repair_and_mount("-p"); })
+                     : Result<>();
+        });
+  });
 }
 
 Result<> check_no_mount_point(const fs::path& path) {
@@ -151,12 +181,16 @@ Result<std::vector<Mount>> list_mounts(const std::string& device_path) {
   return mounts;
 }
 
+bool has_read_only_flag(const std::vector<std::string>& flags) {
+  return absl::StrContains(absl::StrCat(",", absl::StrJoin(flags, ","), ","), ",ro,");
+}
+
 Result<> mount_file_system(const std::string& device_path, const fs::path& path,
-                           const std::vector<std::string>& flags, bool is_for_reader) {
+                           const std::vector<std::string>& flags) {
   // By default ext4 continues after an error, although a device can return after a timeout.
-  const std::string options = absl::StrCat("errors=remount-ro", flags.empty() ? "" : ",",
-                                           absl::StrJoin(flags, ","), is_for_reader ? ",ro" : "");
-  const bool is_read_only = absl::StrContains(options + ",", ",ro,");
+  const std::string options =
+      absl::StrCat("errors=remount-ro", flags.empty() ? "" : ",", absl::StrJoin(flags, ","));
+  const bool is_read_only = has_read_only_flag(flags);
   return check_no_mount_point(path)
       .and_then([&] { return is_device_blank(device_path); })
       .and_then([&](bool is_blank) -> Result<> {
@@ -164,14 +198,15 @@ Result<> mount_file_system(const std::string& device_path, const fs::path& path,
           return make_error(ErrorCode::kFailedPrecondition,
                             "{} is blank, and a read-only request does not format it", device_path);
         }
-        if (is_blank) {
-          return run_checked(
-              {"mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-E", "nodiscard", device_path});
-        }
-        return is_read_only ? Result<>() : repair_file_system(device_path);
+        return is_blank ? run_checked({"mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-E",
+                                       "nodiscard", device_path})
+                        : Result<>();
       })
       .and_then([&] {
-        return run_checked({"mount", "-t", "ext4", "-o", options, device_path, path});
+        const std::vector<std::string> command{"mount", "-t",        "ext4", "-o",
+                                               options, device_path, path};
+        return is_read_only ? run_checked(command)
+                            : mount_repaired_file_system(device_path, path, command);
       });
 }
 

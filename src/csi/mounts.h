@@ -21,11 +21,11 @@ struct Mount {
 
 Result<std::vector<Mount>> list_mounts(const std::string& device_path);
 
-// The mount is read-only if `is_for_reader`, or with the flag "ro", and then fails with
-// kFailedPrecondition for a blank device. Otherwise it first creates or repairs the ext4 file
-// system.
+// With the flag "ro" it fails with kFailedPrecondition for a blank device. Otherwise it first
+// creates or repairs the ext4 file system.
 Result<> mount_file_system(const std::string& device_path, const std::filesystem::path& path,
-                           const std::vector<std::string>& flags, bool is_for_reader);
+                           const std::vector<std::string>& flags);
+bool has_read_only_flag(const std::vector<std::string>& flags);
 // Grows a mounted file system to the size of its device.
 Result<> grow_file_system(const std::string& device_path);
 // Creates `target` if it is missing. Fails with kAlreadyExists if that is a mount point.

@@ -84,15 +84,22 @@ bool is_for_reader(const spec::NodeStageVolumeRequest& request) {
   return request.volume_capability().access_mode().mode() == AccessMode::SINGLE_NODE_READER_ONLY;
 }
 
+std::vector<std::string> list_mount_flags(const spec::NodeStageVolumeRequest& request) {
+  const auto& requested = request.volume_capability().mount().mount_flags();
+  std::vector<std::string> flags(requested.begin(), requested.end());
+  if (is_for_reader(request)) {
+    flags.emplace_back("ro");
+  }
+  return flags;
+}
+
 Result<> mount_device(const NbdDevice& device, const spec::NodeStageVolumeRequest& request) {
   const fs::path path = request.staging_target_path();
-  const auto& flags = request.volume_capability().mount().mount_flags();
   // The flag outlives the device's previous connection.
   return set_device_read_only(device.get_path(), false).and_then([&] {
     return request.volume_capability().has_block()
                ? bind_path(device.get_path(), LocalVolume::get_staged_node(path), false)
-               : mount_file_system(device.get_path(), path, {flags.begin(), flags.end()},
-                                   is_for_reader(request));
+               : mount_file_system(device.get_path(), path, list_mount_flags(request));
   });
 }
 
@@ -114,6 +121,10 @@ CallResult<> confirm_staging(const NbdDevices& devices, const LocalVolume& volum
   }
   if (staged->is_block != request.volume_capability().has_block()) {
     return make_call_error(grpc::ALREADY_EXISTS, "volume '{}' is staged with another access type",
+                           request.volume_id());
+  }
+  if (!staged->is_block && staged->is_read_only && !has_read_only_flag(list_mount_flags(request))) {
+    return make_call_error(grpc::ALREADY_EXISTS, "volume '{}' is staged read-only",
                            request.volume_id());
   }
   return check_attachment(*volume.device, request.publish_context())

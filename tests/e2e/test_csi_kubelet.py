@@ -220,6 +220,24 @@ def test_file_system_without_a_journal_keeps_a_synchronized_file(controller, att
         staged.unstage_volume()
 
 
+def test_only_the_kernel_replays_a_journal(controller, attach_volume):
+    """e2fsck would empty the journal even if the writes of its replay failed."""
+    volume = attach_volume(controller.create_volume("journaled", 16 * MIB), FILE_SYSTEM)
+    volume.stage_and_publish("a")
+    volume.run_command("echo saved >a/saved && sync a/saved a")
+    clone = attach_volume(controller.create_volume(
+        "unreplayed", 16 * MIB, volume_content_source={"volume": {"volume_id": volume.id}}),
+        FILE_SYSTEM)
+    count_command = "dmesg | grep -c 'EXT4-fs.*recovery complete' || true"
+    replay_count = int(volume.run_command(count_command))
+    clone.stage_and_publish("a")
+    assert int(volume.run_command(count_command)) == replay_count + 1
+    assert clone.run_command("cat a/saved") == "saved"
+    for staged in (volume, clone):
+        staged.unpublish_target("a")
+        staged.unstage_volume()
+
+
 def test_file_system_with_an_error_is_read_only_for_a_reader_and_then_expanded(
         controller, node, attach_volume):
     volume = attach_volume(controller.create_volume("failed", 16 * MIB), FILE_SYSTEM)
@@ -231,6 +249,7 @@ def test_file_system_with_an_error_is_read_only_for_a_reader_and_then_expanded(
     assert volume.get_stage_code(
         volume_capability=make_capability("SINGLE_NODE_READER_ONLY", mount={})) == "OK"
     assert volume.run_command("findmnt -n -o OPTIONS staging").startswith("ro,")
+    assert volume.get_stage_code() == "ALREADY_EXISTS"
     volume.unstage_volume()
 
     volume.stage_and_publish("a")
