@@ -13,10 +13,10 @@ from typing import Iterator, NamedTuple, Sequence
 
 from faults.history import (ANY_GATEWAY_PID, CORRUPT, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO,
                             CopyRead, Event, Note, QuorumLoss, Reattachment, Request, SnapshotRead,
-                            load_history)
+                            VolumeLayout, load_history)
 
 Address = tuple[int, int]  # (volume, block)
-STRIPE_UNIT_BLOCK_COUNT = 16
+MAX_ATOMIC_WRITE_BYTES = 64 * 1024
 
 
 class Write(NamedTuple):
@@ -73,14 +73,17 @@ def find_fence_times(requests: Sequence[Request]) -> dict[tuple[int, int, int], 
     return fence_times
 
 
-def is_atomic_write(request: Request) -> bool:
+def is_atomic_write(request: Request, layout: VolumeLayout) -> bool:
     """A trim is excluded, because ZERO is not unique."""
-    end_in_unit = request.first_block % STRIPE_UNIT_BLOCK_COUNT + len(request.values)
+    size_bytes = len(request.values) * layout.block_size_bytes
+    offset_in_unit = request.first_block * layout.block_size_bytes % layout.stripe_size_bytes
     return (request.kind == "write" and request.values[0] != ZERO
-            and end_in_unit <= STRIPE_UNIT_BLOCK_COUNT)
+            and size_bytes <= MAX_ATOMIC_WRITE_BYTES
+            and offset_in_unit + size_bytes <= layout.stripe_size_bytes)
 
 
-def index_writes(requests: Sequence[Request]) -> dict[Address, BlockWrites]:
+def index_writes(requests: Sequence[Request],
+                 atomic_writes: dict[int, Request]) -> dict[Address, BlockWrites]:
     fence_times = find_fence_times(requests)
     read_values = {value for request in requests if request.kind == "read"
                    for value in request.values}
@@ -95,7 +98,7 @@ def index_writes(requests: Sequence[Request]) -> dict[Address, BlockWrites]:
                 continue  # Its value must never be read. check_fencing reports a success.
             # An atomic write that was read in one block has taken effect in all of them.
             is_certain = request.outcome == OK or (
-                is_atomic_write(request) and request.values[0] in read_values)
+                request.values[0] in atomic_writes and request.values[0] in read_values)
             for block, value in enumerate(request.values, request.first_block):
                 writes[request.volume, block].append(Write(request.start, end, value, is_certain))
     return defaultdict(BlockWrites, {key: BlockWrites(value) for key, value in writes.items()})
@@ -196,7 +199,10 @@ def check_fencing(requests: Sequence[Request], events: Sequence[Event]) -> Itera
 def check_history(events: Sequence[Event]) -> list[str]:
     """Returns the violations, each prefixed with its promise."""
     requests = [event for event in events if isinstance(event, Request)]
-    writes = index_writes(requests)
+    layouts = {event.volume: event for event in events if isinstance(event, VolumeLayout)}
+    atomic_writes = {request.values[0]: request for request in requests
+                     if is_atomic_write(request, layouts[request.volume])}
+    writes = index_writes(requests, atomic_writes)
     reads = defaultdict(list)
     for request in requests:
         if request.kind == "read":
@@ -205,7 +211,6 @@ def check_history(events: Sequence[Event]) -> list[str]:
     violations = list(check_fencing(requests, events))
     for address, block_reads in reads.items():
         violations += check_block(address, writes[address], block_reads)
-    atomic_writes = {request.values[0]: request for request in filter(is_atomic_write, requests)}
     first_reads: dict[str, SnapshotRead] = {}
     for event in events:
         if isinstance(event, SnapshotRead):

@@ -10,9 +10,9 @@ from typing import NamedTuple, Union, get_args
 BLOCK_SIZE = 4096
 BLOCK_MAGIC = b"FAULTBLK"
 EXTENT_BLOCK_COUNT = 1024
-# Values other than these two are the unique id of a write.
 # Of a request that a restarted gateway executes again.
 ANY_GATEWAY_PID = -1
+# Values other than these two are the unique id of a write.
 ZERO = 0
 CORRUPT = -1
 # Outcomes other than these two are the errno name of an NBD error reply.
@@ -20,6 +20,13 @@ OK = "ok"
 DISCONNECTED = "disconnected"
 # The text of a Note. Without the final read, a lost write can go unnoticed.
 READ_BACK_COMPLETE = "all data was read back"
+
+
+class VolumeLayout(NamedTuple):
+    """A history has one for each volume that it writes."""
+    volume: int
+    block_size_bytes: int  # The unit of the history's addresses.
+    stripe_size_bytes: int
 
 
 class Request(NamedTuple):
@@ -69,7 +76,7 @@ class Note(NamedTuple):
     text: str
 
 
-Event = Union[Request, SnapshotRead, CopyRead, Reattachment, QuorumLoss, Note]
+Event = Union[VolumeLayout, Request, SnapshotRead, CopyRead, Reattachment, QuorumLoss, Note]
 EVENT_TYPES = {event_type.__name__: event_type for event_type in get_args(Event)}
 
 

@@ -18,6 +18,7 @@ from faults.power import HOST_FATES, cut_power, erase_cached_keys
 from faults.recorder import Recorder
 from faults.workload import WORKLOADS
 from support.cluster import BINARY, MIB, OLD_BINARY, run_steadydisk
+from support.journal import count_inline_records
 from support.process_cluster import ProcessCluster
 
 
@@ -29,6 +30,7 @@ class PowerLossInjector:
         self.random = random.Random(seed)
         self.garbles_sectors = garbles_sectors
         self.unflushed_block_count = 0
+        self.inline_record_count = 0  # In the journals from which the nodes have recovered.
 
     def start_processes(self, missing_node: Optional[str]) -> None:
         for name in self.cluster.processes.keys() - {missing_node}:
@@ -45,6 +47,8 @@ class PowerLossInjector:
         self.recorder.record_note(f"power loss: {host_fate=} {missing_node=}")
         self.unflushed_block_count += cut_power(
             self.cluster, list(self.cluster.processes), self.random, self.garbles_sectors)
+        self.inline_record_count += sum(
+            count_inline_records(device.image) for device in self.cluster.devices.values())
         self.start_processes(missing_node)
         if missing_node:
             time.sleep(self.random.uniform(0, 2))
@@ -96,8 +100,10 @@ def run_power_losses(cluster: ProcessCluster, options: argparse.Namespace) -> bo
             if options.upgrade and index == mixed_count:
                 cluster.finalize_upgrade()
     erase_cached_keys(cluster.get_pids()["gateway-0"])
-    print(f"unflushed_block_count={injector.unflushed_block_count}")
-    return report_violations(options.history) and injector.unflushed_block_count > 0
+    print(f"unflushed_block_count={injector.unflushed_block_count} "
+          f"inline_record_count={injector.inline_record_count}")
+    return (report_violations(options.history) and injector.unflushed_block_count > 0
+            and injector.inline_record_count > 0)
 
 
 if __name__ == "__main__":

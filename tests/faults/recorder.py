@@ -19,9 +19,9 @@ from typing import Any, Callable, Iterator, Sequence
 
 from faults.checker import report_violations
 from faults.connection import Connection, RequestError
-from faults.history import (DISCONNECTED, EXTENT_BLOCK_COUNT, OK, READ_BACK_COMPLETE, ZERO,
-                            HistoryWriter, Note, Reattachment, Request, SnapshotRead, decode_blocks,
-                            encode_block)
+from faults.history import (BLOCK_SIZE, DISCONNECTED, EXTENT_BLOCK_COUNT, OK, READ_BACK_COMPLETE,
+                            ZERO, HistoryWriter, Note, Reattachment, Request, SnapshotRead,
+                            VolumeLayout, decode_blocks, encode_block)
 from faults.vhost_user_connection import VhostUserConnection
 from faults.workload import WORKLOADS
 from support.cluster import BINARY, TIMEOUT_SECONDS, run_program, wait_until
@@ -30,6 +30,10 @@ VOLUME_COUNT = 2
 # With 4 KiB blocks, one extent in each of a volume's eight replica groups.
 BLOCK_COUNT = 8 * EXTENT_BLOCK_COUNT
 SCAN_BLOCK_COUNT = 256
+# In an extent's first stripe unit, which has another group in each extent at either stripe size.
+PROBED_BLOCK = 15
+STRIPE_SIZES = ("64K", "4M")  # By volume, for a workload that mixes them.
+STRIPE_SIZE_VERSION = 4  # Below this cluster version, a stripe unit is an extent.
 SNAPSHOT_INTERVAL_SECONDS = 5
 RETAINED_SNAPSHOT_COUNT = 3
 # A fenced vhost-user device answers nothing, so its client ends this many attachments later.
@@ -142,14 +146,10 @@ class Recorder:
         """Records `queue_depth` concurrent requests, and returns whether all succeeded."""
         pending = []
         for queue_index in range(self.workload.queue_depth):
-            # Half of the requests contend for the first blocks of an extent.
-            block = generator.randrange(BLOCK_COUNT)
-            if generator.random() < 0.5:
-                block -= block % EXTENT_BLOCK_COUNT - generator.randrange(4)
-            block_count = min(generator.choice(self.workload.block_counts), BLOCK_COUNT - block)
+            blocks = self.workload.draw_blocks(generator, BLOCK_COUNT)
             kind, = generator.choices(("read", "write", "trim"), (48, 50, 2))
             pending.append(self.submit_request(
-                connection, attachment, kind, volume, block, block_count, queue_index))
+                connection, attachment, kind, volume, blocks.start, len(blocks), queue_index))
         return all([record_reply() for record_reply in pending])
 
     def run_client(self, volume: int, attachment: int, gateway: str, seed: float,
@@ -189,7 +189,7 @@ class Recorder:
         self.tasks += [
             self.executor.submit(write_block, volume, block, self.attachment, self.gateway)
             for volume in range(VOLUME_COUNT)
-            for block in range(0, BLOCK_COUNT, EXTENT_BLOCK_COUNT + 16)]
+            for block in range(PROBED_BLOCK, BLOCK_COUNT, EXTENT_BLOCK_COUNT)]
 
     def get_export_name(self, gateway: str, volume: str) -> str:
         """Returns the name with the token, or the plain name below cluster version 4."""
@@ -214,6 +214,21 @@ class Recorder:
             except RequestError:
                 self.record_note(f"{gateway} refuses the recorder for {volume}")
                 self.retry_command(*command, "--forget-clients")
+
+    def create_volumes(self) -> None:
+        command = ("volume", "create", "--consistency-group", self.group,
+                   "--size", BLOCK_COUNT * self.block_size)
+        if self.workload.mixes_stripe_sizes and (
+                self.retry_command("status")["upgrade"]["cluster_version"] >= STRIPE_SIZE_VERSION):
+            for name, stripe_size in zip(self.volumes, STRIPE_SIZES, strict=True):
+                self.retry_command(*command, "--stripe-size", stripe_size, name)
+        else:
+            self.retry_command(*command, *self.volumes)
+        for volume, name in enumerate(self.volumes):
+            # Release 0.2.1 reports none.
+            stripe_size_bytes = self.retry_command("volume", "show", name).get("stripe_size_bytes")
+            self.history.append_event(VolumeLayout(
+                volume, self.block_size, stripe_size_bytes or EXTENT_BLOCK_COUNT * BLOCK_SIZE))
 
     def attach_volumes(self) -> None:
         command = ("volume", "attach", *self.volumes, "--gateway", self.gateway)
@@ -307,8 +322,7 @@ class Recorder:
     @contextlib.contextmanager
     def record_load(self) -> Iterator[None]:
         """Runs the load during the body. The cluster must then heal and return all its data."""
-        self.retry_command("volume", "create", *self.volumes, "--consistency-group", self.group,
-                           "--size", BLOCK_COUNT * self.block_size)
+        self.create_volumes()
         self.attach_volumes()
         try:
             self.start_clients()

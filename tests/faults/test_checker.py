@@ -8,7 +8,13 @@ import pytest
 from faults.checker import check_history, report_violations
 from faults.history import (ANY_GATEWAY_PID, BLOCK_SIZE, CORRUPT, DISCONNECTED, OK,
                             READ_BACK_COMPLETE, ZERO, CopyRead, HistoryWriter, Note, QuorumLoss,
-                            Reattachment, Request, SnapshotRead, decode_blocks, encode_block)
+                            Reattachment, Request, SnapshotRead, VolumeLayout, decode_blocks,
+                            encode_block)
+from faults.recorder import BLOCK_COUNT
+from faults.workload import SECTOR_SIZE, WORKLOADS, Workload
+
+SMALL_STRIPE_BYTES, LARGE_STRIPE_BYTES = 64 << 10, 4 << 20
+LAYOUTS = [VolumeLayout(volume, BLOCK_SIZE, SMALL_STRIPE_BYTES) for volume in range(2)]
 
 
 def make_write(value, start, end, outcome=OK, volume=0, attachment=0, gateway_pid=1):
@@ -84,13 +90,47 @@ CASES = {
 
 @pytest.mark.parametrize("promise, events, violating, legal", CASES.values(), ids=CASES)
 def test_checker_separates_violation_from_legal_history(promise, events, violating, legal):
-    assert {text.split(":")[0] for text in check_history([*events, violating])} == {promise}
-    assert check_history([*events, legal]) == []
+    violations = check_history([*LAYOUTS, *events, violating])
+    assert {text.split(":")[0] for text in violations} == {promise}
+    assert check_history([*LAYOUTS, *events, legal]) == []
+
+
+@pytest.mark.parametrize("block_size, stripe_size_bytes, first_block, block_count, is_atomic", [
+    (BLOCK_SIZE, SMALL_STRIPE_BYTES, 16, 16, True),
+    (BLOCK_SIZE, SMALL_STRIPE_BYTES, 15, 2, False),
+    (BLOCK_SIZE, LARGE_STRIPE_BYTES, 15, 16, True),
+    (BLOCK_SIZE, LARGE_STRIPE_BYTES, 15, 17, False),
+    (BLOCK_SIZE, LARGE_STRIPE_BYTES, 1023, 2, False),
+    (SECTOR_SIZE, SMALL_STRIPE_BYTES, 128, 128, True),
+    (SECTOR_SIZE, SMALL_STRIPE_BYTES, 127, 2, False),
+    (SECTOR_SIZE, LARGE_STRIPE_BYTES, 1023, 128, True),
+    (SECTOR_SIZE, LARGE_STRIPE_BYTES, 1023, 129, False)])
+def test_torn_write_is_a_violation_up_to_64_kib_within_a_stripe_unit(
+        block_size: int, stripe_size_bytes: int, first_block: int, block_count: int,
+        is_atomic: bool) -> None:
+    events = [VolumeLayout(0, block_size, stripe_size_bytes),
+              make_write(1, 1, 2, DISCONNECTED)._replace(
+                  first_block=first_block, values=[1] * block_count)]
+    torn_values = [ZERO] * first_block + [1] * (block_count - 1) + [ZERO]
+    reads = [make_read(ZERO, start, start + 1, gateway_pid=2)._replace(values=torn_values)
+             for start in (3, 5)]
+    assert bool(check_history([*events, *reads])) == is_atomic
+    assert bool(check_history([*events, SnapshotRead("s", 3, 4, [torn_values])])) == is_atomic
+
+
+@pytest.mark.parametrize("workload", WORKLOADS.values(), ids=WORKLOADS)
+def test_contended_requests_cross_stripe_units(workload: Workload) -> None:
+    generator = random.Random(1)
+    ranges = [workload.draw_blocks(generator, BLOCK_COUNT) for _ in range(2000)]
+    boundary = BLOCK_COUNT // 2
+    assert boundary * workload.block_size % SMALL_STRIPE_BYTES == 0
+    assert sum(boundary - 2 <= blocks.start < boundary < blocks.stop for blocks in ranges) >= 10
 
 
 def test_history_passes_only_with_the_final_read(tmp_path):
     path = tmp_path / "history.jsonl"
     writer = HistoryWriter(path)
+    writer.append_event(LAYOUTS[0])
     writer.append_event(FIRST)
     writer.append_event(make_read(1, 3, 4))
     assert not report_violations(path)
@@ -119,7 +159,7 @@ def test_checker_agrees_with_exhaustive_search():
                     for value in (1, 2, 3)]
         requests += [make_read(generator.randint(1, 3), *interval) for interval in intervals]
         expected = any(map(is_legal_order, itertools.permutations(requests)))
-        assert (check_history(requests) == []) == expected, requests
+        assert (check_history([*LAYOUTS, *requests]) == []) == expected, requests
         verdicts.add(expected)
     assert verdicts == {False, True}
 

@@ -1,18 +1,24 @@
 """Faults while a gateway's requests use its network threads."""
 
+import contextlib
 import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Event
-from typing import Callable
+from typing import Callable, Iterator
 
 import pytest
 
+from faults.checker import report_violations
+from faults.continuous import make_recorder
 from support.cluster import MIB, Cluster, wait_until
 
 VOLUME_BYTES = 32 * MIB
+
+pytestmark = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4,
+                                reason="no network thread by default")
 
 
 def get_network_thread_ticks(pid: int) -> int:
@@ -21,12 +27,10 @@ def get_network_thread_ticks(pid: int) -> int:
     return sum(int(row[13]) + int(row[14]) for row in rows if row[1] == "(network)")
 
 
-@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="no network thread by default")
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
-def test_reads_return_acknowledged_writes_through_a_node_failure(
-        make_cluster: Callable[[], Cluster], signal_number: int) -> None:
-    cluster, is_stopped = make_cluster(), Event()
-    cluster.start_cluster(tls=True)
+@contextlib.contextmanager
+def run_bulk_load(cluster: Cluster) -> Iterator[Callable[[], None]]:
+    """Yields a function that waits until the network threads of gateway-0 carry requests."""
+    is_stopped = Event()
     cluster.create_attached_volume("disk", VOLUME_BYTES)
     pid = cluster.get_processes()["gateway-0"]["pid"]
 
@@ -54,9 +58,25 @@ def test_reads_return_acknowledged_writes_through_a_node_failure(
     with ThreadPoolExecutor() as executor:
         load = executor.submit(write_and_verify)
         try:
-            wait_for_offloading()
-            cluster.signal_process("node-0", signal_number)
-            wait_for_offloading()
+            yield wait_for_offloading
         finally:
             is_stopped.set()
         load.result()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_reads_return_acknowledged_writes_through_a_node_failure(
+        make_cluster: Callable[[], Cluster], signal_number: int) -> None:
+    cluster = make_cluster()
+    cluster.start_cluster(capacity="384MiB", tls=True)
+    history_path = cluster.directory / "history.jsonl"
+    with make_recorder(cluster, history_path).record_load():
+        with run_bulk_load(cluster) as wait_for_offloading:
+            wait_for_offloading()
+            cluster.signal_process("node-0", signal_number)
+            wait_for_offloading()
+        if signal_number == signal.SIGKILL:
+            cluster.start_process("node-0")
+        else:
+            cluster.signal_process("node-0", signal.SIGCONT)
+    assert report_violations(history_path)

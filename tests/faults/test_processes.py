@@ -29,7 +29,7 @@ def test_continuous_faults_keep_the_promises(make_cluster):
     assert run_continuous_faults(make_cluster(), duration_seconds=0, seed=1, kinds=["faults"])
 
 
-@pytest.mark.parametrize("workload", ["bursts", "sectors"])
+@pytest.mark.parametrize("workload", ["bursts", "sectors", "large"])
 def test_queued_requests_keep_the_promises_during_faults(make_cluster, workload):
     assert run_continuous_faults(
         make_cluster(), duration_seconds=0, seed=1, kinds=["faults"], workload=workload)

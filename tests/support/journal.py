@@ -7,10 +7,23 @@ from pathlib import Path
 BLOCK_BYTES, SECTOR_BYTES, PIECE_BYTES = 4096, 512, 472
 # The record's position, its payload size and the sector's number.
 SECTOR_HEADER = struct.Struct("<16xQ8xIH2x")
+INLINE_BLOCK_COUNT_OFFSET = 39  # Within a sector.
 
 
 def get_journal_blocks(block_count: int) -> range:
     return range(32, 32 + min(max(block_count // 128, 64), 32768))
+
+
+def count_inline_records(store: mmap.mmap) -> int:
+    """Counts the records with inline data that the journal's ring holds. The node may run."""
+    blocks = get_journal_blocks(len(store) // BLOCK_BYTES)
+    record_count = 0
+    for ring_index, block in enumerate(blocks):
+        position, _, number = SECTOR_HEADER.unpack_from(store, block * BLOCK_BYTES)
+        # A garbled sector does not name its own position.
+        record_count += (number == 0 and position % len(blocks) == ring_index
+                         and store[block * BLOCK_BYTES + INLINE_BLOCK_COUNT_OFFSET] > 0)
+    return record_count
 
 
 def destroy_inline_copies(store_path: Path, data: bytes) -> None:
