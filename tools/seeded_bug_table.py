@@ -39,6 +39,31 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         Edit("manager/repair/group_reconciler.cc",
              "return is_connected;", "return is_connected || health.has_primary();"),
     ],
+    "clone_space_overestimated": [
+        Edit("manager/tasks/clone_space.cc", "if (static_cast<double>(clone_count) <= max_count) {",
+             "if (static_cast<double>(100 * clone_count) <= max_count) {"),
+    ],
+    "eviction_with_free_space": [
+        Edit("manager/repair/copy_evictor.cc", "return node.statistics.is_full() ? 1 : 0;",
+             "return 1;"),
+        Edit("manager/repair/copy_evictor.cc", "if (has_whole_margin(node) ||",
+             "if ((false && has_whole_margin(node)) ||"),
+    ],
+    "trim_drops_earlier_partial_write": [
+        Edit("gateway/group/group_write.cc", "  if (!range_.is_aligned()) {\n",
+             """  if (!range_.is_aligned() && !is_zeroing_ &&
+      std::ranges::any_of(group_.writes, [&](const GroupWrite* later) {
+        return later->is_zeroing_ && later->arrival_index_ > arrival_index_ &&
+               later->range_.get_first_byte() <= range_.get_first_byte() &&
+               range_.get_end_byte() <= later->range_.get_end_byte();
+      })) {
+    state_ = State::kSequenced;
+    group_.commit_mutation({}, [this](auto&, auto& result) { on_done_(result); }, false);
+    return;
+  }
+  if (!range_.is_aligned()) {
+"""),
+    ],
     "skip_flush": [
         Edit("store/persistence/store_device.cc", "Durability::kDurable", "Durability::kVolatile"),
     ],

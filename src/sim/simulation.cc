@@ -29,26 +29,12 @@
 namespace steadydisk::sim {
 namespace {
 
-// The checkers and the damage injector find a write on the disks by its labels.
-void register_encrypted_write(KeyWrapper& wrapper, NodeHost& node, const CommitRequest& request) {
-  if (const StoredReplica* replica = node.find_replica(request.header.group_id)) {
-    const ReplicaLabel& label = replica->get_metadata().label;
-    const auto& mutation = std::get<Mutation>(request.operation);
-    const BlockCipher cipher(
-        wrapper.unwrap_key(label.wrapped_key, label.layout.key_check_value).value());
-    const uint64_t block =
-        label.layout.get_volume_block({label.group_index, mutation.blocks.first});
-    register_ciphertext(mutation.data, cipher.decrypt_blocks(block, mutation.data));
-  }
-}
-
 // Above the manager's member_timeout, its request_timeout and several scrub passes.
 constexpr Duration kHealTimeout = 90s;
 // The share of an upgrade's rounds in which the cluster version rises, and no host rolls back.
 constexpr double kFinalizingRoundProbability = 0.4;
 // The share of lost hosts that return with an empty disk although blocks are in doubt.
 constexpr double kLostBlockProbability = 0.3;
-constexpr Duration kSubstitutionDelay = 20s;  // Until every possible doubtful write is stored.
 constexpr Duration kIdlePeriod = 1500ms;
 // The manager has saved a store's mark within this time.
 constexpr Duration kMarkRecordingDelay = 3200ms;
@@ -82,6 +68,10 @@ class Simulation {
         log_(world_, log_level),
         scenario_(draw_scenario(world_.get_random("simulation"), required_features)) {
     log_.set_cluster(&cluster_);
+    clear_ciphertext_labels();
+    recorder_.on_clone_refusal = [this](const Error& error) {
+      violations_.report(space_checker_.check_clone_refusal(error, Workload::kCloneDriverCount));
+    };
     spdlog::info("scenario: {}", format_scenario(scenario_));
     for (size_t index = 0; index < scenario_.node_count; ++index) {
       cluster_.get_nodes()[index]->get_disk().set_durability_observer(
@@ -92,13 +82,10 @@ class Simulation {
           [this, &node = *cluster_.get_nodes()[index]](const Message& message) {
             violations_.report(promise_checker_.check_sent_message(node.get_location(), message));
           });
-      if (cluster_.get_managers().front()->has_key_provider) {
-        NodeHost& node = *cluster_.get_nodes()[index];
-        node.get_frame_tap().set_commit_observer([this, &node](const CommitRequest& request) {
-          register_encrypted_write(cluster_.get_managers().front()->get_key_wrapper(), node,
-                                   request);
-        });
-      }
+      cluster_.get_nodes()[index]->get_frame_tap().set_commit_observer(
+          [this, &node = *cluster_.get_nodes()[index]](const CommitRequest& request) {
+            record_commit_request(node, request);
+          });
       cluster_.get_nodes()[index]->get_frame_tap().set_write_observer(
           [this](MessageType type, std::span<const std::byte> data) {
             if (type == get_message_type<CommitRequest>()) {
@@ -144,6 +131,28 @@ class Simulation {
 
  private:
   bool has_failed() const { return violations_.get_first().has_value(); }
+
+  void record_commit_request(NodeHost& node, const CommitRequest& request) {
+    const StoredReplica* replica = node.find_replica(request.header.group_id);
+    if (replica == nullptr) {
+      return;
+    }
+    const ReplicaLabel& label = replica->get_metadata().label;
+    const auto& mutation = std::get<Mutation>(request.operation);
+    const uint64_t block =
+        label.layout.get_volume_block({label.group_index, mutation.blocks.first});
+    Buffer plaintext = mutation.data;
+    if (ManagerHost& manager = *cluster_.get_managers().front(); manager.has_key_provider) {
+      const BlockCipher cipher(manager.get_key_wrapper()
+                                   .unwrap_key(label.wrapped_key, label.layout.key_check_value)
+                                   .value());
+      plaintext = cipher.decrypt_blocks(block, mutation.data);
+      // The checkers and the damage injector find a write on the disks by its labels.
+      register_ciphertext(mutation.data, plaintext);
+    }
+    recorder_.get_durability_checker().record_requested_data(recorder_.get_history(), block,
+                                                             plaintext.get_bytes());
+  }
 
   void run_for(Duration duration) {
     world_.run_until([&] { return has_failed(); }, duration);
@@ -211,43 +220,16 @@ class Simulation {
                                                     : std::set<GroupId>();
   }
 
-  // Below cluster version 4, some groups wait for the lost host. A gateway that has restarted
-  // cannot fence them, and so serves no volume of their consistency groups.
-  std::set<std::string> list_waiting_volumes() {
-    const std::set<GroupId>& ids = tear_monitor_.get_groups_without_previous_data();
-    std::set<std::string> waiting_names;
-    if (ids.empty() || scenario_.has_feature(Feature::kNoWaivers) ||
-        !scenario_.has_feature(Feature::kUpgrade)) {
-      return waiting_names;
-    }
-    const std::map<uint64_t, std::string> names = list_volume_names();
-    for (const auto& node : cluster_.get_nodes()) {
-      for (const GroupId id : ids) {
-        const StoredReplica* replica = node->find_replica(id);
-        if (replica != nullptr && names.contains(replica->get_metadata().label.volume_id)) {
-          waiting_names.insert(names.at(replica->get_metadata().label.volume_id));
-        }
-      }
-    }
-    return waiting_names;
-  }
-
   // A corrupt write whose other copy may be on the lost host leaves its blocks in doubt. Requests
   // for them wait for that host, which then returns with its disk, or makes them lost blocks.
   void check_liveness(DamageInjector& damage) {
     bool has_blocks_in_doubt = false;
     wait_until_passing("liveness", [&] {
-      const std::set<std::string> waiting_volumes = list_waiting_volumes();
-      if (!waiting_volumes.empty()) {
-        count_rare_path<"sim.group_may_wait">();
-        run_for(kSubstitutionDelay);
-      }
       const Result<proto::ClusterStatus> status = get_status();
-      has_blocks_in_doubt =
-          !waiting_volumes.empty() || (status && status->unrepaired_group_count() > 0);
+      has_blocks_in_doubt = status && status->unrepaired_group_count() > 0;
       if (has_blocks_in_doubt) {
         workload_.close_handles();
-        return workload_.check_groups_serving(waiting_volumes);
+        return workload_.check_groups_serving();
       }
       Violation violation = workload_.check_settled();
       violation = violation ? violation : workload_.check_groups_serving();

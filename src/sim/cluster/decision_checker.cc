@@ -4,12 +4,15 @@
 #include <utility>
 
 #include "manager/state/cluster_model.h"
+#include "sim/cluster/space_checker.h"
 
 namespace steadydisk::sim {
 namespace {
 
 // A move's target proves that it works, with a ping that is at most this much older than the move.
 constexpr Duration kMaxProofAge = 1500ms;
+// Of a store's write limit.
+constexpr double kMinFillRatioOfEviction = 0.7;
 
 }  // namespace
 
@@ -17,7 +20,7 @@ DecisionChecker::DecisionChecker(Cluster& cluster, ViolationLog& violations)
     : cluster_(cluster), violations_(violations), tracker_(cluster, [this] { check_groups(); }) {}
 
 void DecisionChecker::check_groups() {
-  const bool are_targets_pinged = !cluster_.get_scenario().has_feature(Feature::kUpgrade);
+  may_lack_space_ = may_lack_space_ || get_highest_fill_ratio(cluster_) >= kMinFillRatioOfEviction;
   for (const auto& [id, group] : tracker_.get_groups()) {
     GroupHistory& history = histories_[id];
     if (history.record.generation() != group.record.generation() ||
@@ -25,10 +28,10 @@ void DecisionChecker::check_groups() {
       const std::vector<Member> old_voters = make_members(history.record.voters());
       for (const proto::MemberRecord& voter : group.record.voters()) {
         if (!contains_member(old_voters, voter.id())) {
-          const bool is_new_move = are_targets_pinged &&
-                                   contains_member(old_voters, voter.moved_member_id()) &&
+          const bool is_new_move = contains_member(old_voters, voter.moved_member_id()) &&
                                    !history.appointments.contains(voter.id());
-          history.appointments[voter.id()] = {tracker_.get_time(), is_new_move, voter.is_vacant()};
+          history.appointments[voter.id()] = {tracker_.get_time(), is_new_move,
+                                              may_lack_space_ && voter.is_vacant()};
         }
       }
       violations_.report(check_dropped_copies(history, group));
@@ -93,9 +96,9 @@ Violation DecisionChecker::check_dropped_copies(const GroupHistory& history,
         continue;
       }
       const bool may_be_evicted =
-          is_evicting ||
-          (cluster_.get_scenario().fills_stores &&
-           contains_member(make_members(group.record.voters()), member.failed_member_id()));
+          may_lack_space_ && (is_evicting || (cluster_.get_scenario().fills_stores &&
+                                              contains_member(make_members(group.record.voters()),
+                                                              member.failed_member_id())));
       if (const int64_t count = tracker_.count_complete_copies(group, member.id());
           std::cmp_less(count + (may_be_evicted ? 1 : 0), kReplicaCount)) {
         return fmt::format(

@@ -8,7 +8,8 @@ namespace steadydisk::sim {
 
 // While it exists, checks that no decision of the manager lowers the number of failures that a
 // group survives: no vote passes from a working copy to a failed one, and no working copy is
-// dropped unless three others are complete. An eviction may leave two.
+// dropped unless three others are complete. An eviction may leave two, once a store has been
+// nearly full.
 class DecisionChecker {
  public:
   // The arguments must outlive the checker.
@@ -38,6 +39,7 @@ class DecisionChecker {
   ViolationLog& violations_;
   CopyTracker tracker_;
   std::map<GroupId, GroupHistory> histories_;
+  bool may_lack_space_ = false;
 };
 
 }  // namespace steadydisk::sim

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <utility>
+
 namespace steadydisk::sim {
 namespace {
 
@@ -45,6 +47,34 @@ TEST_F(ReplicaCheckerTest, AcceptsOnlyAnExtraVersionThatTheDoubtOfALostWriteName
   for (ReplicaSummary& replica : replicas) {
     replica.state.snapshots = {{.index = previous.index}};
   }
+  EXPECT_THAT(compare_replicas(replicas), Optional(HasSubstr("differs")));
+}
+
+TEST_F(ReplicaCheckerTest, DoubtOfALostWriteExcusesNoVersionThatAReadCanReturn) {
+  for (ReplicaSummary& replica : replicas) {
+    replica.lost_versions = {{.blocks = {7, 1}, .index = 3}};
+  }
+  replicas[2].state.head.doubtful_writes.push_back(
+      {.position = {1, 3}, .blocks = {7, 1}, .doubt = {.previous_indexes = {1}}});
+  const auto compare_with_extra_version = [&](BlockNumber block, LogIndex index) {
+    std::vector<ReplicaSummary> changed_replicas = replicas;
+    changed_replicas[2].versions.push_back({.blocks = {block, 1}, .index = index});
+    return compare_replicas(changed_replicas);
+  };
+  EXPECT_EQ(compare_with_extra_version(7, 1), std::nullopt);
+  EXPECT_THAT(compare_with_extra_version(7, 2), Optional(HasSubstr("differs")));
+  // It is the current version of block 8.
+  EXPECT_THAT(compare_with_extra_version(8, 1), Optional(HasSubstr("differs")));
+  // The write with index 5 has replaced it in block 0, but only after this snapshot.
+  EXPECT_EQ(compare_with_extra_version(0, 1), std::nullopt);
+  for (ReplicaSummary& replica : replicas) {
+    replica.state.snapshots = {{.index = 4}};
+  }
+  EXPECT_THAT(compare_with_extra_version(0, 1), Optional(HasSubstr("differs")));
+}
+
+TEST_F(ReplicaCheckerTest, RejectsABlockThatIsLostOnOnlyOneMember) {
+  replicas[2].lost_versions = std::exchange(replicas[2].versions, {});
   EXPECT_THAT(compare_replicas(replicas), Optional(HasSubstr("differs")));
 }
 

@@ -41,6 +41,8 @@ constexpr std::array<std::string_view, static_cast<size_t>(Damage::kCount)> kDam
     "read_errors", "device_failure",  "empty_disk", "removed_disk",   "old_disk",
     "recent_disk", "sole_source_rot", "host_loss",  "site_power_loss"};
 
+constexpr double kEncryptionProbability = 0.15;
+
 Round draw_round(Random& random) {
   Round round;
   round.duration = random.draw_duration(1s, 6s);
@@ -124,8 +126,6 @@ void apply_features(Random& random, Scenario& scenario) {
   }
   if (scenario.has_feature(Feature::kFreeSpaceTrims)) {
     scenario.takes_snapshots = true;
-    // At cluster version 1, a snapshot still retains a trim block by block.
-    scenario.features.erase(Feature::kUpgrade);
   }
   if (scenario.has_feature(Feature::kDeletionWhileFull)) {
     scenario.takes_snapshots = scenario.reverts_volumes = true;
@@ -159,8 +159,6 @@ void apply_features(Random& random, Scenario& scenario) {
   if (scenario.has_feature(Feature::kHostLoss)) {
     scenario.rounds.back().damage =
         scenario.has_feature(Feature::kSitePowerLoss) ? Damage::kSitePowerLoss : Damage::kHostLoss;
-    // At cluster version 1, a torn write still waits for the lost host.
-    scenario.features.erase(Feature::kUpgrade);
     // A new group needs three hosts.
     if (host_count == 3) {
       scenario.recreates_volumes = scenario.clones_volumes = scenario.resizes_volumes = false;
@@ -202,6 +200,12 @@ Scenario draw_scenario(Random& random, const FeatureSet& required_features) {
     scenario.layout = {kSmallStripeSize};
   }
   scenario.gateway_thread_count = draw_one_of(random, {0, 0, 1, 3});
+  // The previous release has no encryption.
+  if (scenario.has_feature(Feature::kUpgrade)) {
+    scenario.features.erase(Feature::kEncryption);
+  } else if (random.draw_chance(kEncryptionProbability)) {
+    scenario.features.insert(Feature::kEncryption);
+  }
   return scenario;
 }
 

@@ -1,6 +1,9 @@
 #include "sim/cluster/space_checker.h"
 
 #include <algorithm>
+#include <numeric>
+
+#include "base/rare_path.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -27,12 +30,37 @@ double get_highest_fill_ratio(const Cluster& cluster) {
 }
 
 SpaceChecker::SpaceChecker(Cluster& cluster, ViolationLog& violations)
-    : cluster_(cluster), violations_(violations) {
+    : cluster_(cluster), violations_(violations), peak_used_bytes_(cluster.get_nodes().size()) {
   schedule_check();
+}
+
+Violation SpaceChecker::check_clone_refusal(const Error& error, size_t max_clone_count) {
+  count_rare_path<"sim.clone_refused">();
+  record_peak_usage();
+  // No clone is larger than all stored data. Faults can leave the manager only three hosts.
+  const uint64_t used_bytes = std::reduce(peak_used_bytes_.begin(), peak_used_bytes_.end());
+  const auto limit_bytes = static_cast<uint64_t>(
+      kMaxUsedFractionForCopy * static_cast<double>(kReplicaCount * store_capacity_bytes_));
+  if ((1 + max_clone_count) * used_bytes > limit_bytes) {
+    return std::nullopt;
+  }
+  return fmt::format("space: a clone was refused at peak_used_bytes={} with limit_bytes={}: {}",
+                     used_bytes, limit_bytes, error.message);
+}
+
+void SpaceChecker::record_peak_usage() {
+  for (size_t index = 0; index < peak_used_bytes_.size(); ++index) {
+    if (const BlockStore* store = cluster_.get_nodes()[index]->get_store()) {
+      const StoreStatistics statistics = store->get_statistics();
+      peak_used_bytes_[index] = std::max(peak_used_bytes_[index], statistics.used_bytes);
+      store_capacity_bytes_ = statistics.capacity_bytes;
+    }
+  }
 }
 
 void SpaceChecker::schedule_check() {
   cluster_.get_world().schedule_event(kCheckInterval, lifetime_.bind([this] {
+    record_peak_usage();
     for (const auto& node : cluster_.get_nodes()) {
       const BlockStore* store = node->get_store();
       if (store != nullptr && store->get_space_level() != SpaceLevel::kAvailable &&

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "sim/cluster/cluster.h"
 
 namespace steadydisk::sim {
@@ -14,11 +16,19 @@ class SpaceChecker {
   // The arguments must outlive the checker.
   SpaceChecker(Cluster& cluster, ViolationLog& violations);
 
+  // Accepts a clone's kNoSpace only if the data stored so far can explain it.
+  // `max_clone_count` bounds the unfinished clones, the refused one included.
+  Violation check_clone_refusal(const Error& error, size_t max_clone_count);
+
  private:
   void schedule_check();
+  void record_peak_usage();
 
   Cluster& cluster_;
   ViolationLog& violations_;
+  // In the order of Cluster::get_nodes(). The manager may have any earlier report of a node.
+  std::vector<uint64_t> peak_used_bytes_;
+  uint64_t store_capacity_bytes_ = 0;  // All stores have the same.
   Lifetime lifetime_;
 };
 

@@ -26,9 +26,6 @@ TearMonitor::TearMonitor(Cluster& cluster) : cluster_(cluster) {
 
 void TearMonitor::record_corrupt_block(SectorAddress sector) {
   const auto [first_sector, block] = locate_sector(sector);
-  if (torn_blocks_[first_sector].intersects(block)) {
-    twice_corrupt_blocks_[first_sector].insert(block);
-  }
   torn_blocks_[first_sector].insert(block);
 }
 
@@ -62,7 +59,6 @@ void TearMonitor::record_torn_blocks() {
 
 // An entry can hold several writes of a client, and all its blocks share one fate.
 void TearMonitor::record_torn_write(const StoredReplica& replica, const LogEntry& entry) {
-  const GroupId group_id = replica.get_group_id();
   const BlockRange blocks = entry.get_mutation()->blocks;
   const uint64_t first = replica.get_metadata().label.layout.get_volume_block(
       {replica.get_metadata().label.group_index, blocks.first});
@@ -74,17 +70,6 @@ void TearMonitor::record_torn_write(const StoredReplica& replica, const LogEntry
       }
     }
   }
-  const auto is_twice_corrupt = [&](const auto& lineage) {
-    return lineage.second.intersects(volume_blocks);
-  };
-  const auto overlaps_entry = [&](const auto& other) {
-    return other.first != entry.position.index && other.second.overlaps(blocks);
-  };
-  if (std::ranges::any_of(twice_corrupt_blocks_, is_twice_corrupt) ||
-      std::ranges::any_of(torn_writes_[group_id], overlaps_entry)) {
-    groups_without_previous_data_.insert(group_id);
-  }
-  torn_writes_[group_id][entry.position.index] = blocks;
 }
 
 }  // namespace steadydisk::sim

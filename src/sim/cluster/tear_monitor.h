@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "base/interval_set.h"
 #include "sim/cluster/cluster.h"
@@ -25,10 +24,6 @@ class TearMonitor {
   bool may_have_lost_blocks() const { return !get_lost_blocks().empty(); }
   // Whether one of `volume_blocks` may be lost in the lineage that starts at `first_sector`.
   bool may_be_lost(SectorAddress first_sector, Interval volume_blocks) const;
-  // The groups in which a corrupt write's previous data is corrupt too. They may wait for the host.
-  const std::set<GroupId>& get_groups_without_previous_data() const {
-    return groups_without_previous_data_;
-  }
 
  private:
   // Block numbers within a volume, by the first sector of its lineage.
@@ -39,11 +34,8 @@ class TearMonitor {
   void record_torn_write(const StoredReplica& replica, const LogEntry& entry);
 
   Cluster& cluster_;
-  std::map<GroupId, std::map<LogIndex, BlockRange>> torn_writes_;
   BlockSets torn_blocks_;
   BlockSets lost_blocks_;
-  BlockSets twice_corrupt_blocks_;
-  std::set<GroupId> groups_without_previous_data_;
   bool is_host_wiped_ = false;
   Lifetime lifetime_;
 };

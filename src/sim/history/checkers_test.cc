@@ -176,6 +176,32 @@ TEST_F(HistoryCheckerTest, UnstoredWriteRequiresADurableLaterWriteForEachSector)
   EXPECT_EQ(checker.check_acknowledgement(history, id), std::nullopt);
 }
 
+TEST_F(HistoryCheckerTest, UnstoredWriteRequiresALaterTrimToHaveTakenEffect) {
+  const Buffer zeros = Buffer::allocate_zeroed(kBlockSize);
+  DurabilityChecker checker;
+  const WriteId id = add_write({{2, 4}, 10, 20});
+  checker.record_requested_data(history, 0, zeros.get_bytes());
+  const WriteId trim_id = add_write({.sectors = {0, 256}, .issued = 11, .is_zeroes = true});
+  checker.record_requested_data(history, 1, zeros.get_bytes());
+  EXPECT_THAT(checker.check_acknowledgement(history, id), Optional(HasSubstr("host_count=0")));
+
+  DurabilityChecker checker_with_zeros = checker;
+  checker_with_zeros.record_requested_data(history, 0, zeros.get_bytes());
+  EXPECT_EQ(checker_with_zeros.check_acknowledgement(history, id), std::nullopt);
+  history.writes[trim_id].acknowledged = 15;
+  EXPECT_EQ(checker.check_acknowledgement(history, id), std::nullopt);
+}
+
+TEST_F(HistoryCheckerTest, LaterTrimDoesNotExcuseAWriteThatANodeHasReceived) {
+  DurabilityChecker checker;
+  const WriteId id = add_write({{0, 4}, 10, 20});
+  add_write({.sectors = {0, 8}, .issued = 11, .acknowledged = 15, .is_zeroes = true});
+  const Buffer data = encode_sectors(id, {0, 4});
+  checker.record_requested_data(history, 0, data.get_bytes());
+  checker.record_durable_block(0, data.get_bytes());
+  EXPECT_THAT(checker.check_acknowledgement(history, id), Optional(HasSubstr("host_count=1")));
+}
+
 TEST_F(HistoryCheckerTest, AcknowledgementRequiresASecondVoterToReceiveEveryBlock) {
   const WriteId id = add_write({{0, 16}, 10, 20});
   const Buffer data = encode_sectors(id, {0, 16});

@@ -35,6 +35,19 @@ void DurabilityChecker::record_received_entry(std::span<const std::byte> data) {
   }
 }
 
+void DurabilityChecker::record_requested_data(const History& history, uint64_t first_block,
+                                              std::span<const std::byte> data) {
+  for (size_t offset = 0; offset < data.size(); offset += kSectorSize) {
+    if (const SectorLabel label = decode_label(data.subspan(offset));
+        label.value != kCorruptValue) {
+      requested_blocks_.emplace(label.value, label.sector / kSectorsPerBlock);
+    } else {
+      write_counts_by_zeroed_sector_[first_block * kSectorsPerBlock + offset / kSectorSize] =
+          history.writes.size();
+    }
+  }
+}
+
 Violation DurabilityChecker::check_acknowledgement(const History& history, WriteId id) const {
   const WriteRecord& write = history.writes[id];
   for (uint64_t block = write.sectors.begin / kSectorsPerBlock;
@@ -66,13 +79,16 @@ bool DurabilityChecker::is_block_overwritten(const History& history, WriteId id,
                                              uint64_t block) const {
   // Only a write with a partial block can be overtaken.
   const Interval sectors = history.writes[id].sectors;
-  if (sectors.begin % kSectorsPerBlock == 0 && sectors.end % kSectorsPerBlock == 0) {
+  if ((sectors.begin % kSectorsPerBlock == 0 && sectors.end % kSectorsPerBlock == 0) ||
+      requested_blocks_.contains({id, block})) {
     return false;
   }
   const auto is_overwritten = [&](SectorAddress sector) {
     for (WriteId later_id = id + 1; later_id < history.writes.size(); ++later_id) {
       const WriteRecord& later = history.writes[later_id];
-      if (later.covers(sector) && (later.is_zeroes || !check_block(history, later_id, block))) {
+      if (later.covers(sector) &&
+          (later.is_zeroes ? has_trim_taken_effect(history, later_id, sector)
+                           : !check_block(history, later_id, block))) {
         return true;
       }
     }
@@ -85,6 +101,13 @@ bool DurabilityChecker::is_block_overwritten(const History& history, WriteId id,
     }
   }
   return true;
+}
+
+bool DurabilityChecker::has_trim_taken_effect(const History& history, WriteId trim_id,
+                                              SectorAddress sector) const {
+  const auto entry = write_counts_by_zeroed_sector_.find(sector % make_sector_address(1, 0));
+  return history.writes[trim_id].acknowledged != kNever ||
+         (entry != write_counts_by_zeroed_sector_.end() && entry->second > trim_id);
 }
 
 }  // namespace steadydisk::sim

@@ -85,6 +85,8 @@ void register_ciphertext(const Buffer& ciphertext, const Buffer& plaintext) {
   }
 }
 
+void clear_ciphertext_labels() { get_encrypted_labels().clear(); }
+
 std::vector<WriteId> decode_sectors(const std::vector<Buffer>& buffers,
                                     SectorAddress first_sector) {
   std::vector<WriteId> values;

@@ -18,6 +18,8 @@ Buffer encode_sectors(WriteId id, Interval sectors);
 SectorLabel decode_label(std::span<const std::byte> bytes);
 // Makes decode_label() recognize the labels of `plaintext` in `ciphertext`, from now on.
 void register_ciphertext(const Buffer& ciphertext, const Buffer& plaintext);
+// Call before each seed, because one process runs many.
+void clear_ciphertext_labels();
 // The value of each sector in the concatenation of `buffers`, after checking all its bytes.
 std::vector<WriteId> decode_sectors(const std::vector<Buffer>& buffers, SectorAddress first_sector);
 

@@ -106,6 +106,9 @@ class Recorder {
   void record_promotion(VolumeModel& volume, AttachmentId attachment_id);
   void record_migration_end(VolumeModel& volume, size_t owner_gateway_index);
 
+  // Receives each kNoSpace that makes a driver abandon a clone.
+  Callback<const Error&> on_clone_refusal = [](const Error&) {};
+
  private:
   struct Writer {
     size_t gateway_index;

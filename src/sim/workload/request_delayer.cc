@@ -37,26 +37,11 @@ void RequestDelayer::send_request(const proto::AdminRequest& request,
     SimulatedWorld& world = cluster_.get_world();
     world.schedule_event(draw_log_uniform(world.get_random("request_delayer"), 50ms, 2s), [this] {
       spdlog::info("release the delayed request");
-      drop_requests_to_old_managers();
       set_links_blocked(/*is_outgoing_blocked=*/false, /*is_incoming_blocked=*/false);
       is_busy_ = false;
     });
     on_done(std::move(reply));
   });
-}
-
-// A manager of version 1 has no catalog clock, and runs any request whenever it arrives. That is a
-// documented limit of the released program, which no client can repair.
-void RequestDelayer::drop_requests_to_old_managers() {
-  if (cluster_.get_scenario().has_feature(Feature::kNoWaivers)) {
-    return;
-  }
-  for (const auto& manager : cluster_.get_managers()) {
-    if (manager->get_installed_version() < 2) {
-      cluster_.get_world().get_network().reset_connections(manager->get_name(),
-                                                           process_.get_name());
-    }
-  }
 }
 
 void RequestDelayer::set_links_blocked(bool is_outgoing_blocked, bool is_incoming_blocked) {

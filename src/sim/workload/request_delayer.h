@@ -19,7 +19,6 @@ class RequestDelayer {
                     Callback<Result<proto::AdminReply>> on_done);
 
  private:
-  void drop_requests_to_old_managers();
   void set_links_blocked(bool is_outgoing_blocked, bool is_incoming_blocked);
 
   Cluster& cluster_;

@@ -205,16 +205,21 @@ void VolumeSetDriver::create_volumes() {
   body.set_size_bytes(volumes_.front()->get_size());
   body.set_stripe_size_bytes(scenario_.layout.stripe_size_bytes);
   body.set_consistency_group(is_grouped_ ? consistency_group_ : "");
+  // An earlier attempt may have created only some of the volumes.
+  body.set_if_not_exists(volumes_.size() > 1);
   if (clone_source_) {
     body.mutable_origin()->set_volume(clone_source_->volume->name);
     body.mutable_origin()->set_snapshot(clone_source_->snapshot);
   }
   send_request(request, is_volume_request_pending_, [this](const auto& reply) {
-    if (is_done(reply, ErrorCode::kAlreadyExists)) {
+    if (volumes_.size() > 1 ? reply.has_value() : is_done(reply, ErrorCode::kAlreadyExists)) {
       state_ = State::kAttaching;
       attach_volumes();  // At once, to meet a clone whose copy is unfinished.
-    } else if (reply.error().code == ErrorCode::kNotFound ||
-               (clone_source_ && reply.error().code == ErrorCode::kNoSpace)) {
+    } else if (clone_source_ && (reply.error().code == ErrorCode::kNotFound ||
+                                 reply.error().code == ErrorCode::kNoSpace)) {
+      if (reply.error().code == ErrorCode::kNoSpace) {
+        recorder_.on_clone_refusal(reply.error());
+      }
       state_ = State::kDeleted;  // The origin has been deleted, or its clone may never fit.
       volumes_.clear();
     }

@@ -46,9 +46,6 @@ class VolumeSetDriver {
   void finish_gateway_fence();
   // True if the mode's goal has been reached and no request is in flight.
   bool is_settled() const;
-  bool awaits_gateway_fence() const {
-    return fenced_gateway_index_ && volumes_.front()->gateway_index == fenced_gateway_index_;
-  }
   bool is_attached() const { return state_ == State::kAttached; }
   std::string describe_state() const;
 

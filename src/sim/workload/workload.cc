@@ -14,9 +14,9 @@ using Mode = VolumeSetDriver::Mode;
 
 constexpr Duration kRequestTimeout = 60s;
 constexpr Duration kFenceRetryDelay = 20ms;
-constexpr size_t kCloneDriverCount = 3;
 constexpr uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
-// Inside the smallest volume, and beyond the regions that start an extent.
+// Of an extent of the volume. It and the following stripe units are inside the smallest volume, and
+// beyond the regions that start an extent.
 constexpr BlockNumber kProbedBlock = 128;
 
 // Collects the results of one handle's requests.
@@ -287,14 +287,9 @@ Violation Workload::check_export_usable(const VolumeModel& volume, const std::st
   return batch.wait_for_requests();
 }
 
-Violation Workload::check_groups_serving(const std::set<std::string>& waiting_volumes) {
+Violation Workload::check_groups_serving() {
   for (const VolumeSetDriver& driver : drivers_) {
-    // A `gateway fence` ends only with a waiting volume, and the driver attaches anew after it.
-    if (&driver == filler_ || !driver.is_attached() ||
-        (!waiting_volumes.empty() && driver.awaits_gateway_fence()) ||
-        std::ranges::any_of(driver.get_volumes(), [&](const VolumeModel* volume) {
-          return waiting_volumes.contains(volume->name);
-        })) {
+    if (&driver == filler_ || !driver.is_attached()) {
       continue;
     }
     for (const VolumeModel* volume : driver.get_volumes()) {
@@ -312,11 +307,12 @@ Violation Workload::check_groups_serving(const VolumeModel& volume) {
     return fmt::format("gateway{} does not export all of {}", *volume.gateway_index, volume.name);
   }
   RequestBatch batch(cluster_.get_world(), *handle, volume.name);
-  for (uint32_t index = 0;
-       index < cluster_.get_scenario().layout.get_group_count(volume.get_size()); ++index) {
+  const VolumeLayout layout = cluster_.get_scenario().layout;
+  const BlockNumber block =
+      layout.stripe_size_bytes == kExtentSize ? kProbedBlock : kProbedBlock / kGroupsPerStripe;
+  for (uint32_t index = 0; index < layout.get_group_count(volume.get_size()); ++index) {
     const SectorAddress first =
-        volume.sectors.begin +
-        cluster_.get_scenario().layout.get_volume_block({index, kProbedBlock}) * kSectorsPerBlock;
+        volume.sectors.begin + layout.get_volume_block({index, block}) * kSectorsPerBlock;
     const Interval sectors{first, first + kSectorsPerBlock};
     handle->write(sectors, /*is_zeroes=*/false, [&, sectors](const Result<>& result) {
       batch.make_completion()(result);

@@ -12,6 +12,8 @@ namespace steadydisk::sim {
 // The clients and administrators of a run.
 class Workload {
  public:
+  static constexpr size_t kCloneDriverCount = 3;
+
   // Begins to create and attach volumes. Destroy the workload before `cluster`.
   Workload(Cluster& cluster, Recorder& recorder);
 
@@ -38,8 +40,8 @@ class Workload {
   // region. None if all of it has succeeded.
   Violation check_volumes_usable();
   // Runs the world while it writes a whole block, and reads it back, in each group of each attached
-  // volume, except `waiting_volumes` and those of their consistency groups.
-  Violation check_groups_serving(const std::set<std::string>& waiting_volumes = {});
+  // volume.
+  Violation check_groups_serving();
 
  private:
   void schedule_burst();
