@@ -11,8 +11,10 @@
 | No default seed was encrypted. | | 15% of those without an upgrade are. | |
 | Any later trim excused an acknowledged write without a durable copy. | Zeros have no label to find on a disk. | No node may have received the write's data, and the trim must have been acknowledged, or its zeros sent to a node. | `trim_drops_earlier_partial_write`, and two tests in `checkers_test.cc` |
 | Any `kNoSpace` of a clone was accepted. | | Only if three clones of all data stored so far could exceed 85% of three hosts. | `clone_space_overestimated` |
-| Any vacancy excused a dropped copy or a lost vote. | The decision checker trusted the manager's own mark of an eviction. | Only once a store has reached 70% of its write limit. | `eviction_with_free_space` |
-| In an upgrade, a move could rely on an 8 s old proof of its target. | Version 1 had no pings. | 1.5 s in every seed. | `unverified_move` with `upgrade` and `partial_failures` |
+| Any vacancy excused a dropped copy or a lost vote. | The decision checker trusted the manager's own mark of an eviction. | Only once a store has reached 70% of its write limit. | `eviction_with_free_space` with `partial_failures` |
+| In an upgrade, a move could rely on an 8 s old proof of its target. | Probably a limit of version 1. | 1.5 s in every seed. | `unverified_move` with `upgrade` and `partial_failures`, which the old limit finds too |
+
+With the three new seeded bugs, 8 of 50, 6 of 50 and 4 of 25 seeds fail. With the old checks, 2, 0 and 0 did, and those two only by a later read.
 
 The replica checker's exception for doubtful writes was reviewed and stays. It omits only a version that has a successor and is in no snapshot, so no
 read can return it. Two new tests hold it to that.
@@ -23,7 +25,8 @@ it are matched by offset and not by volume, because a node does not know the sim
 The driver had two faults. With 64 KiB stripes, its probe of each group lay beyond the end of a small volume, and became a write of the last sector. And it took
 `kAlreadyExists` for one of two volumes as the creation of both (seed 98001348 of `tail_rot` and `stalling_disks`).
 
-Without the waiver, about one in a hundred seeds of `upgrade` and `tail_rot` fails with the known issue of `UnfinalizedOverlappingDoubtTest`.
+Without the waiver, 7 of 400 seeds of `upgrade` and `tail_rot` fail, or about 2 in 10,000 default seeds. All seven pass with it, so they meet the
+known issue of `UnfinalizedOverlappingDoubtTest`.
 
 ## Fault suite
 
@@ -38,4 +41,4 @@ Without the waiver, about one in a hundred seeds of `upgrade` and `tail_rot` fai
 
 `test_checker.py` tears a write on each side of both limits. The product passed all of these unchanged.
 
-**Cost.** About 90 s of one worker in the system stage.
+**Cost.** About 100 s of one worker in the system stage, on a saturated machine. The simulator's 500 seeds take 2% longer.
