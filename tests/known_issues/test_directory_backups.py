@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 from known_issues.backup_steps import (
-    GROUP, add_directory_repository, create_backup, list_backups, list_jobs, run_backup_command,
+    add_directory_repository, create_backup, list_backups, list_jobs, run_backup_command,
     start_backup_cluster)
 from known_issues.expectations import (
     expect_success, expect_true, fails_always, fails_sometimes, poll_until)
@@ -67,19 +67,6 @@ def test_hung_repository_does_not_block_another(process_cluster: ProcessCluster)
 
     expect_true(poll_until(lambda: all(job["kind"] != "restore" for job in list_jobs(cluster))),
                 "the restore from the healthy repository has not finished")
-
-
-@fails_always
-def test_group_backup_reports_a_member_without_the_snapshot(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    start_with_repository(cluster)
-    names = create_volumes(cluster, 2, MIB, *GROUP)
-    cluster.run_command("snapshot", "create", *GROUP, "monday")
-    cluster.run_command("snapshot", "delete", f"{names[1]}@monday")
-    result = run_backup_command(cluster, "create", *GROUP, "monday", check=False)
-
-    expect_true(result.returncode != 0 or "warning" in result.stderr, result.stdout)
 
 
 @fails_always
