@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "control/job_description.h"
+#include "control/standby_rules.h"
 #include "manager/state/names.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/snapshot_cuts.h"
@@ -209,6 +210,28 @@ Result<Jobs> plan_kind(ClusterState& state, const RepositoryTable::Entry& reposi
   return Jobs();
 }
 
+// The other site would take a backup of such contents for the successor of its own.
+Result<> check_no_backup_precedes_demotion(const StandbyTable& standbys, const proto::Job& job) {
+  for (const proto::JobVolume& volume : job.volumes()) {
+    const StandbyEntry* entry = standbys.find_by_volume(volume.name());
+    if (!job.has_backup() || entry == nullptr || entry->record.repository() != job.repository() ||
+        is_demotion_snapshot(volume.snapshot())) {
+      continue;
+    }
+    const auto member =
+        std::ranges::find(entry->record.members(), volume.name(), &proto::Standby::Member::volume);
+    if (entry->record.state() == proto::Standby::DEMOTING ||
+        volume.snapshot_epoch() <= member->demotion_epoch()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "snapshot '{}@{}' precedes the demotion of standby '{}', and the other "
+                        "site could import it over newer contents; back it up to another "
+                        "repository than '{}'",
+                        volume.name(), volume.snapshot(), entry->record.name(), job.repository());
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Jobs> plan_jobs(const JobContext& context, const proto::StartJobs& request) {
@@ -223,6 +246,10 @@ Result<Jobs> plan_jobs(const JobContext& context, const proto::StartJobs& reques
         for (proto::Job& job : jobs) {
           job.set_repository(request.repository());
           job.set_schedule(request.schedule());
+          if (Result<> allowed = check_no_backup_precedes_demotion(context.standbys, job);
+              !allowed) {
+            return tl::unexpected(allowed.error());
+          }
           if (job.ByteSizeLong() > kMaxJobBytes) {
             return make_error(ErrorCode::kInvalidArgument,
                               "the names for one {} job take {} bytes, and the limit is {}; split "
