@@ -23,6 +23,11 @@ failover do. The first version of the fix only warned at the promotion, which st
 
 A job tells a worker of 0.3.0 that the demotion is in the far future, so that it imports nothing. That needed no change of the dispatcher.
 
+A second tester showed that rule 2 orders uploads, not contents: a demoted site's late backup of an old snapshot replaced the other
+site's newer contents, which the clocks had prevented. Rule 2 now also requires that the snapshot is not dated before the demotion, so a
+clock can delay an import, with an error, but never cause one. A demoted site also refuses such a backup to the standby's repository.
+The tests are `DemotedVolumeImportsALateBackup*` and `test_demoted_volume_backs_up_no_earlier_snapshot`.
+
 **Tests.** `StandbyPlanTest.Demoted*`, `BackupOfTheDemotionSnapshotOrdersTheOthers`, `UnimportedBackupConflicts*`,
 `ImportJobTest.Demotion*`, and `test_demoted_volume_reports_an_earlier_backup_and_imports_it_on_request`.
 

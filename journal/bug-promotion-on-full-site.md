@@ -12,6 +12,12 @@ defense. The promotion reverts first, also on full nodes, and cancels the import
 of 0.3.0 would never clear the groups' mark. While the revert lacks space, the snapshots of a partial cut are deleted. The command checks each
 volume's latest revert, and `create` and `demote` fail if their standby disappears.
 
+A second tester filled a demoted site nevertheless. The estimate subtracted every change since the base, although the demotion's snapshot
+holds those, and it omitted the diverged blocks that the import restores. It now adds those that no record overwrites, and subtracts
+the changes only if the base is the newest snapshot, or the import resumes. Querying the changes since the newest snapshot failed,
+because an import exports only its base. `test_first_import_of_a_demoted_volume_counts_its_diverged_blocks` shows both errors. Nothing
+reserves the space of the revert of a partial cut, which can write a trimmed range before it trims a new one; that remains open.
+
 **Tests.** `StandbyImportStartsOnlyIfItFits`, and `PromotionOnFullNodesKeepsTheImportUntilItsRevertHasEnded`.
 
 **Cost and limits.** An import reads each pack's index twice, and makes one more change query. The estimate assumes that the data is spread evenly over the

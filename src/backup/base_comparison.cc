@@ -6,10 +6,7 @@
 #include "backup/request_window.h"
 
 namespace steadydisk::backup {
-namespace {
 
-// Visits the changed ranges in which the volume or the base has data, and says whether the base
-// has.
 Result<> visit_candidates(const DirectClient& client, const VolumeAndBase& pair,
                           RangeVisitor visitor) {
   const uint64_t base_size = pair.base != nullptr ? pair.base->get_size() : 0;
@@ -33,8 +30,6 @@ Result<> visit_candidates(const DirectClient& client, const VolumeAndBase& pair,
             .and_then([&] { return visit_base_hole(changed.end); });
       });
 }
-
-}  // namespace
 
 Result<std::optional<uint64_t>> find_difference(const DirectClient& client,
                                                 const VolumeAndBase& pair) {

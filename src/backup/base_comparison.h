@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "backup/change_walk.h"
 #include "backup/direct_client.h"
 
 namespace steadydisk::backup {
@@ -12,6 +13,11 @@ struct VolumeAndBase {
   std::string base_name;
   Volume* base = nullptr;  // Null, with an empty name, stands for the empty volume.
 };
+
+// Visits the changed ranges in which the volume or the base has data, and says whether the base
+// has.
+Result<> visit_candidates(const DirectClient& client, const VolumeAndBase& pair,
+                          RangeVisitor visitor);
 
 // Both block, and read only the blocks that were written since the base.
 

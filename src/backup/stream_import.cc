@@ -38,7 +38,9 @@ class ImportSession {
         volume_name_(target.volume),
         consistency_group_(target.consistency_group),
         discards_changes_(target.discards_changes),
-        data_bytes_(target.data_bytes) {}
+        data_bytes_(target.data_bytes),
+        count_range_bytes_(target.count_range_bytes),
+        newest_snapshot_(target.newest_snapshot) {}
 
   Result<uint64_t> import_records(RecordSource source, const StreamHeader& header) {
     if (Result<> begun = begin_import(header); !begun) {
@@ -71,7 +73,7 @@ class ImportSession {
     // one write here. Without a checked offset, the import therefore starts again from the base.
     const uint64_t resumed_offset =
         state_.checked_offset() == state_.applied_offset() ? state_.applied_offset() : 0;
-    const Result<> result = count_added_bytes()
+    const Result<> result = count_added_bytes(is_resumed)
                                 .and_then([&](uint64_t added_bytes) {
                                   return start_writes(resumed_offset, added_bytes);
                                 })
@@ -224,16 +226,30 @@ class ImportSession {
     });
   }
 
-  // The import replaces what has been written since the base, such as by an earlier attempt.
-  Result<uint64_t> count_added_bytes() {
+  // The import writes its records, and the base's version of each other block that has diverged. It
+  // frees the changes since the base only if no later snapshot holds them. A resumed import has
+  // been admitted, and its own writes are among those changes.
+  Result<uint64_t> count_added_bytes(bool is_resumed) {
+    if (!count_range_bytes_) {
+      return 0;
+    }
     uint64_t added_bytes = data_bytes_;
+    const auto add_range = [&](Interval bytes, bool has_base_data) {
+      return !has_base_data ? Result<>() : count_range_bytes_(bytes).map([&](uint64_t size_bytes) {
+        added_bytes += bytes.end - bytes.begin - std::min(size_bytes, bytes.end - bytes.begin);
+      });
+    };
     const auto subtract_range = [&](Interval bytes, bool is_data) {
       added_bytes -= is_data ? std::min(added_bytes, bytes.end - bytes.begin) : 0;
       return Result<>();
     };
-    return (added_bytes == 0 ? Result<>()
-                             : visit_changes(client_, *volume_, state_.base_snapshot(),
-                                             {0, volume_->get_size()}, subtract_range))
+    return visit_candidates(client_, get_pair(), add_range)
+        .and_then([&] {
+          return !is_resumed && newest_snapshot_ != state_.base_snapshot()
+                     ? Result<>()
+                     : visit_changes(client_, *volume_, state_.base_snapshot(),
+                                     {0, volume_->get_size()}, subtract_range);
+        })
         .map([&] { return added_bytes; });
   }
 
@@ -315,6 +331,8 @@ class ImportSession {
   std::string consistency_group_;
   bool discards_changes_;
   uint64_t data_bytes_;
+  std::function<Result<uint64_t>(Interval)> count_range_bytes_;
+  std::string newest_snapshot_;
   proto::ImportState state_;
   std::unique_ptr<Volume> volume_;
   std::unique_ptr<Volume> base_;

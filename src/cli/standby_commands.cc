@@ -121,6 +121,9 @@ Result<Standbys> wait_for_standbys(const CommandContext& context, const StandbyA
         return make_error(ErrorCode::kFailedPrecondition,
                           "{}. It keeps trying, until `steadydisk standby remove`", error);
       }
+      if (arguments.requester_id != 0 && error.find(kOutdatedWorkerMessage) != std::string::npos) {
+        return make_error(ErrorCode::kUnsupportedVersion, "{}", error);
+      }
       show_error(error);
     }
   }

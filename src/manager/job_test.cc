@@ -317,6 +317,37 @@ TEST_F(ImportJobTest, DemotionCancelsBackupsAndHasNoLagUntilACurrentWorkerHasPol
   EXPECT_EQ(get_standby().baseline().lineages().at(0).highest_epoch(), 7);
 }
 
+TEST_F(ImportJobTest, PromotionAtADemotionNeedsARecentPollWithoutAConflict) {
+  const std::string promotion = "change_standbys { action: PROMOTE volumes: 'v0' }";
+  const auto finish_poll = [&](const proto::JobResult& result) {
+    worker_.finish_attempt(wait_for_attempt().first, result);
+    world_.run_for(100ms);
+  };
+  proto::JobResult current;
+  current.mutable_standby_report()->set_conflicting_snapshot("");
+  demote_volume();
+  world_.run_for(2s);
+  EXPECT_THAT(get_failure(promotion), HasSubstr("no recent poll"));
+  finish_poll(current);
+  finish_poll(make_failed_result(ErrorCode::kCorruption));
+  EXPECT_THAT(get_failure(promotion), HasSubstr("--at demoted-"));
+  finish_poll(current);
+  world_.run_for(20s);
+  EXPECT_THAT(get_failure(promotion), HasSubstr("no recent poll"));
+  finish_poll(current);
+  EXPECT_EQ(get_failure(promotion), "");
+}
+
+TEST_F(ImportJobTest, PromotionAtADemotionIsRefusedDuringTheFirstImport) {
+  demote_volume();
+  proto::JobResult current;
+  current.mutable_standby_report()->set_conflicting_snapshot("");
+  worker_.finish_attempt(wait_for_attempt().first, current);
+  ASSERT_EQ(start_standby_import(/*data_bytes=*/0), "");
+  EXPECT_THAT(get_failure("change_standbys { action: PROMOTE volumes: 'v0' }"),
+              HasSubstr("--at demoted-"));
+}
+
 TEST_F(ImportJobTest, StandbyKeepsOnlyTheNewestSnapshotAfterItsCut) {
   demote_volume();
   const std::string prefix = wait_for_request_prefix();
@@ -353,7 +384,11 @@ TEST_F(ImportJobTest, PromotionOnFullNodesKeepsTheImportUntilItsRevertHasEnded) 
   ASSERT_EQ(start_standby_import(/*data_bytes=*/0), "");
   hosts_[0].store.is_full = true;
   world_.run_for(1s);
-  ASSERT_EQ(get_failure("change_standbys { action: PROMOTE volumes: 'v0' }"), "");
+  ASSERT_EQ(
+      get_failure(fmt::format(
+          "change_standbys {{ action: PROMOTE volumes: 'v0' expected_source_snapshot: '{}' }}",
+          get_standby().members(0).snapshot())),
+      "");
   world_.run_for(10s);
   EXPECT_THAT(get_standby().last_error(), HasSubstr("no space to revert"));
   ASSERT_EQ(get_failure("change_standbys { action: REMOVE volumes: 'v0' }"), "");

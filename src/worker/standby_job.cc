@@ -37,10 +37,10 @@ Result<std::vector<Layer>> read_layers(const Lineage& lineage, const ImportPlan&
 }
 
 // Reads only the packs' indexes.
-Result<uint64_t> count_data_bytes(repository::LayerReader reader, uint64_t block_count) {
+Result<uint64_t> count_data_bytes(repository::LayerReader& reader, Interval blocks) {
   uint64_t data_bytes = 0;
-  for (uint64_t next_block = 0;;) {
-    const Result<std::optional<Interval>> data = reader.find_data({next_block, block_count});
+  for (uint64_t next_block = blocks.begin;;) {
+    const Result<std::optional<Interval>> data = reader.find_data({next_block, blocks.end});
     if (!data || !*data) {
       return data.map([&](const auto&) { return data_bytes; });
     }
@@ -79,15 +79,25 @@ class MemberUpdate {
     repository::LayerReader reader(
         *lineage, plan_.job_numbers.empty() ? target_.id.number : plan_.job_numbers.front(),
         *layers, {0, target_.snapshot.get_block_count()});
-    const Result<uint64_t> data_bytes =
-        count_data_bytes(reader, target_.snapshot.get_block_count());
+    const uint64_t block_count = target_.snapshot.get_block_count();
+    repository::LayerReader total_reader = reader;
+    repository::LayerReader range_reader = reader;
+    const Result<uint64_t> data_bytes = count_data_bytes(total_reader, {0, block_count});
     if (!data_bytes) {
       return tl::unexpected(data_bytes.error());
     }
-    const backup::ImportTarget destination{.volume = job_.standby().members(member_index_).volume(),
-                                           .consistency_group = job_.standby().consistency_group(),
-                                           .discards_changes = true,
-                                           .data_bytes = *data_bytes};
+    const auto& snapshots = job_.volumes(member_index_).snapshots();
+    const auto count_range_bytes = [&](Interval bytes) {
+      return count_data_bytes(range_reader, {std::min(bytes.begin / kBlockSize, block_count),
+                                             std::min(bytes.end / kBlockSize, block_count)});
+    };
+    const backup::ImportTarget destination{
+        .volume = job_.standby().members(member_index_).volume(),
+        .consistency_group = job_.standby().consistency_group(),
+        .discards_changes = true,
+        .data_bytes = *data_bytes,
+        .count_range_bytes = count_range_bytes,
+        .newest_snapshot = snapshots.empty() ? "" : snapshots.rbegin()->name()};
     const auto source = [&](backup::RecordVisitor visitor) {
       repository::ReadAheadSource runs(reader);
       return visit_records(runs, visitor);
@@ -192,10 +202,6 @@ Result<> run_standby_update(Attempt& attempt) {
   const proto::StandbyJob& job = attempt.get_job().standby();
   const Result<std::vector<Candidates>> candidates =
       list_candidates(attempt.store, job, *attempt.result.mutable_standby_report());
-  if (candidates && is_at_demotion(job.standby())) {
-    attempt.result.mutable_standby_report()->set_conflicting_snapshot(
-        find_conflicting_snapshot(job, *candidates));
-  }
   const Result<Cut> next_cut =
       candidates.and_then([&](const auto& backups) { return select_next_cut(job, backups); });
   if (!next_cut) {

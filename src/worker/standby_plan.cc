@@ -46,13 +46,16 @@ const BackupHeader* find_backup(const Candidates& backups, const std::string& id
   return find_newest(backups, [&](const auto& snapshot) { return snapshot.identity == identity; });
 }
 
-// True if a backup is related to a local snapshot, or if the operator has named it.
+// True if a backup is related to a snapshot or backup of this site, or if the operator has named
+// it.
 bool is_related(const proto::StandbyJob& job, const std::vector<Candidates>& candidates,
-                bool accepts_requested_name) {
+                const std::set<std::string>& own_identities, bool accepts_requested_name) {
   for (int index = 0; index < job.volumes_size(); ++index) {
     for (const BackupHeader& header : candidates[index]) {
       if (find_snapshot(job.volumes(index), header.snapshot.identity) != nullptr ||
           find_snapshot(job.volumes(index), header.base_identity) != nullptr ||
+          own_identities.contains(header.snapshot.identity) ||
+          own_identities.contains(header.base_identity) ||
           (accepts_requested_name && header.snapshot.name == job.requested_snapshot())) {
         return true;
       }
@@ -96,16 +99,25 @@ Candidates list_successors(const proto::StandbyJob& job, Candidates backups) {
   const bool is_demoted = is_at_demotion(standby) && !backups.empty();
   const BackupHeader* demotion =
       is_demoted ? find_backup(backups, standby.members(0).identity()) : nullptr;
-  const bool uses_baseline = is_demoted && demotion == nullptr;
+  const bool is_unordered = is_demoted && demotion == nullptr;
+  // A leader of release 0.3.0 keeps neither a baseline nor a request, so only the time applies.
+  const bool uses_baseline = is_unordered && standby.cut_unix_seconds() == kUnorderedCutUnixSeconds;
+  // The baseline orders uploads, and an old snapshot can be uploaded late.
+  const int64_t min_unix_seconds =
+      uses_baseline ? standby.created_unix_seconds() : standby.cut_unix_seconds();
   uint64_t min_epoch = standby.source_epoch() == 0 ? 0 : standby.source_epoch() + 1;
-  if (is_demoted) {
-    min_epoch = uses_baseline ? get_baseline_epoch(standby, backups) + 1 : demotion->snapshot.epoch;
+  if (demotion != nullptr) {
+    min_epoch = demotion->snapshot.epoch;
+  } else if (uses_baseline) {
+    min_epoch = get_baseline_epoch(standby, backups) + 1;
   }
   std::erase_if(backups, [&](const BackupHeader& header) {
     const LocalSnapshot* local = find_snapshot(job.volumes(0), header.snapshot.identity);
     const bool is_demotion =
         is_demoted && header.snapshot.identity == standby.members(0).identity();
     return header.snapshot.epoch < min_epoch ||
+           (is_unordered &&
+            std::cmp_less(header.snapshot.created_unix_seconds, min_unix_seconds)) ||
            (uses_baseline && is_demotion_snapshot(header.snapshot.name)) ||
            (local != nullptr && !local->is_after_cut() && !is_demotion);
   });
@@ -186,8 +198,10 @@ Result<std::vector<Candidates>> select_source(const proto::StandbyJob& job, Sour
   const size_t cluster_count = clusters.size();
   // Only a cluster that has imported this volume's backups can have taken over from it.
   if (standby.source_cluster().empty() && is_at_demotion(standby) && listing.has_own_backups) {
+    const auto own_identities = listing.own_identities.value_or(std::set<std::string>());
     std::erase_if(clusters, [&](const auto& entry) {
-      return !is_related(job, entry.second, /*accepts_requested_name=*/cluster_count == 1);
+      return !is_related(job, entry.second, own_identities,
+                         /*accepts_requested_name=*/cluster_count == 1);
     });
   }
   if (clusters.size() == 1) {
@@ -253,10 +267,21 @@ Result<Cut> select_next_cut(const proto::StandbyJob& job,
 }
 
 std::string find_conflicting_snapshot(const proto::StandbyJob& job,
-                                      const std::vector<Candidates>& candidates) {
+                                      const std::vector<Candidates>& candidates,
+                                      const std::optional<std::set<std::string>>& own_identities) {
   const BackupHeader* unimported = find_unimported_backup(job, candidates);
   if (unimported == nullptr) {
     return "";
+  }
+  // The source may have been promoted at any snapshot that this site has backed up, even if neither
+  // site has it any more.
+  const auto is_in_source = [&](const std::string& identity) {
+    return std::ranges::any_of(candidates, [&](const Candidates& backups) {
+      return find_backup(backups, identity) != nullptr;
+    });
+  };
+  if (!own_identities || !std::ranges::all_of(*own_identities, is_in_source)) {
+    return unimported->snapshot.name;
   }
   std::set<std::string> common_cuts;
   for (int index = 0; index < job.volumes_size(); ++index) {
@@ -265,6 +290,13 @@ std::string find_conflicting_snapshot(const proto::StandbyJob& job,
       return find_snapshot(volume, snapshot.identity) != nullptr;
     });
     if (common == nullptr || !find_snapshot(volume, common->snapshot.identity)->is_imported()) {
+      return unimported->snapshot.name;
+    }
+    // The source may have been promoted since such a demotion.
+    const auto is_later_demotion = [&](const auto& snapshot) {
+      return snapshot.epoch >= common->snapshot.epoch && is_demotion_snapshot(snapshot.name);
+    };
+    if (find_newest(candidates[index], is_later_demotion) != nullptr) {
       return unimported->snapshot.name;
     }
     common_cuts.insert(common->snapshot.cut_identity);

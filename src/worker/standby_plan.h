@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,7 +11,7 @@
 #include "repository/format/manifest.h"
 
 // Decides what a standby imports next, without I/O. A standby follows one lineage for each member,
-// in the order of its epochs. No decision depends on a clock.
+// in the order of its epochs. A clock can only prevent an import.
 namespace steadydisk::worker {
 
 // The usable backups of one lineage that a member has not passed, by ascending job number.
@@ -22,6 +23,8 @@ using Cut = std::vector<repository::BackupHeader>;
 struct SourceListing {
   std::map<std::string, std::vector<Candidates>> clusters;  // The other clusters', by member.
   bool has_own_backups = false;
+  // Of the snapshots and bases of those. Unset if they have not been read.
+  std::optional<std::set<std::string>> own_identities;
 };
 
 // By member. Fails if the source is ambiguous, or may be unrelated to a demoted volume.
@@ -34,10 +37,11 @@ proto::Standby::Baseline make_baseline(const SourceListing& listing);
 Result<Cut> select_next_cut(const proto::StandbyJob& job,
                             const std::vector<Candidates>& candidates);
 
-// For a standby at its demotion: the source's newest snapshot, unless the standby has it, or the
-// last common cut shows that this site has taken over from the source. Otherwise empty.
+// For a standby at its demotion: the source's newest snapshot, unless the standby has it, or this
+// site has taken over from the source, which cannot have taken over again. Otherwise empty.
 std::string find_conflicting_snapshot(const proto::StandbyJob& job,
-                                      const std::vector<Candidates>& candidates);
+                                      const std::vector<Candidates>& candidates,
+                                      const std::optional<std::set<std::string>>& own_identities);
 
 // The name under which every member imports `cut`.
 std::string select_local_name(const proto::StandbyJob& job, const Cut& cut);

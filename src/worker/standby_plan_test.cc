@@ -2,8 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
+
+#include "control/standby_rules.h"
 
 namespace steadydisk::worker {
 namespace {
@@ -12,6 +16,8 @@ using repository::BackupHeader;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+
+using Identities = std::set<std::string>;
 
 constexpr int64_t kUnixSeconds = 100;
 
@@ -44,7 +50,8 @@ void add_snapshot(proto::StandbyJob::LocalVolume& volume, const std::string& nam
 // Each volume has the snapshot "1", and that of the demotion, which is "20".
 proto::StandbyJob make_demoted_job(int volume_count = 1) {
   proto::StandbyJob job;
-  job.mutable_standby()->set_cut_unix_seconds(kUnixSeconds);
+  job.mutable_standby()->set_cut_unix_seconds(kUnorderedCutUnixSeconds);
+  job.mutable_standby()->set_created_unix_seconds(kUnixSeconds);
   for (int index = 0; index < volume_count; ++index) {
     proto::Standby::Member& member = *job.mutable_standby()->add_members();
     member.set_snapshot("20");
@@ -90,10 +97,10 @@ TEST(StandbyPlanTest, PartlyImportedCutStaysTheTargetUnlessItIsCorrupt) {
 }
 
 TEST(StandbyPlanTest, DemotedVolumeReportsTheBackupsOfItsFirstPollWhateverTheirTime) {
-  for (const int64_t demotion_time : {kUnixSeconds - 60, kUnixSeconds, kUnixSeconds + 60}) {
+  for (const uint64_t backup_time : {kUnixSeconds - 60, kUnixSeconds, kUnixSeconds + 60}) {
     proto::StandbyJob job = make_demoted_job();
-    job.mutable_standby()->set_cut_unix_seconds(demotion_time);
     Candidates backups = {make_header(1, 1), make_header(2, 6, "1")};
+    backups.back().snapshot.created_unix_seconds = backup_time;
     EXPECT_THAT(get_failure(select_next_cut(job, {backups})), HasSubstr("--at 6"));
     set_baseline(job, backups);
     backups.push_back(make_header(3, 5));  // A late backup of an older snapshot.
@@ -103,6 +110,17 @@ TEST(StandbyPlanTest, DemotedVolumeReportsTheBackupsOfItsFirstPollWhateverTheirT
   }
 }
 
+TEST(StandbyPlanTest, DemotedVolumeImportsALateBackupFromBeforeItsDemotionOnlyOnRequest) {
+  proto::StandbyJob job = make_demoted_job();
+  set_baseline(job, {});
+  const Candidates backups = {make_header(1, 6)};
+  EXPECT_THAT(select_next_cut(job, {backups}).value(), ElementsAre(backups[0]));
+  job.mutable_standby()->set_created_unix_seconds(kUnixSeconds + 1);
+  EXPECT_THAT(get_failure(select_next_cut(job, {backups})), HasSubstr("--at 6"));
+  job.set_requested_snapshot("6");
+  EXPECT_THAT(select_next_cut(job, {backups}).value(), ElementsAre(backups[0]));
+}
+
 TEST(StandbyPlanTest, DemotedVolumeIsCurrentIfItHasTheNewestBackup) {
   EXPECT_THAT(select_next_cut(make_demoted_job(), {{make_header(1, 1)}}).value(), IsEmpty());
 }
@@ -110,14 +128,34 @@ TEST(StandbyPlanTest, DemotedVolumeIsCurrentIfItHasTheNewestBackup) {
 TEST(StandbyPlanTest, UnimportedBackupConflictsUnlessEveryMemberHasTakenOverAtOneCut) {
   proto::StandbyJob job = make_demoted_job(2);
   const Candidates backups = {make_header(1, 1), make_header(2, 6)};
-  EXPECT_EQ(find_conflicting_snapshot(job, {backups, backups}), "6");
+  EXPECT_EQ(find_conflicting_snapshot(job, {backups, backups}, Identities()), "6");
   for (proto::StandbyJob::LocalVolume& volume : *job.mutable_volumes()) {
     volume.mutable_snapshots(0)->set_is_imported(true);
   }
-  EXPECT_EQ(find_conflicting_snapshot(job, {backups, backups}), "");
+  EXPECT_EQ(find_conflicting_snapshot(job, {backups, backups}, Identities()), "");
   add_snapshot(*job.mutable_volumes(0), "6");
   job.mutable_volumes(0)->mutable_snapshots(2)->set_is_imported(true);
-  EXPECT_EQ(find_conflicting_snapshot(job, {backups, backups}), "6");
+  EXPECT_EQ(find_conflicting_snapshot(job, {backups, backups}, Identities()), "6");
+}
+
+TEST(StandbyPlanTest, UnimportedBackupConflictsIfTheSourceMayHaveTakenOverAgain) {
+  proto::StandbyJob job = make_demoted_job();
+  job.mutable_volumes(0)->mutable_snapshots(0)->set_is_imported(true);
+  Candidates backups = {make_header(1, 1), make_header(2, 6)};
+  EXPECT_EQ(find_conflicting_snapshot(job, {backups}, Identities{"1"}), "");
+  EXPECT_EQ(find_conflicting_snapshot(job, {backups}, Identities{"1", "own"}), "6");
+  EXPECT_EQ(find_conflicting_snapshot(job, {backups}, std::nullopt), "6");
+  backups[0].snapshot.name = "demoted-b";
+  EXPECT_EQ(find_conflicting_snapshot(job, {backups}, Identities{"1"}), "6");
+}
+
+TEST(StandbyPlanTest, JobOfAnOldLeaderFollowsTheBackupsAfterTheTimeOfItsDemotion) {
+  proto::StandbyJob job = make_demoted_job();
+  const Candidates backups = {make_named_header(6, "demoted-b")};
+  job.mutable_standby()->set_cut_unix_seconds(kUnixSeconds);
+  EXPECT_THAT(select_next_cut(job, {backups}).value(), ElementsAre(backups[0]));
+  job.mutable_standby()->set_cut_unix_seconds(kUnixSeconds + 1);
+  EXPECT_THAT(get_failure(select_next_cut(job, {backups})), HasSubstr("may be newer or older"));
 }
 
 TEST(StandbyPlanTest, BackupOfTheDemotionSnapshotOrdersTheOthers) {

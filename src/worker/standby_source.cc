@@ -4,6 +4,8 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -60,9 +62,28 @@ Result<std::map<std::string, Lineage>> load_newest_lineages(repository::ObjectSt
       });
 }
 
+// An error is no reason to stop following the source.
+void add_own_identities(const Lineage& lineage, std::optional<std::set<std::string>>& identities) {
+  if (!identities) {
+    return;
+  }
+  const Result<Candidates> backups = read_headers(lineage, /*applied_job_number=*/0);
+  if (!backups) {
+    identities.reset();
+    return;
+  }
+  for (const repository::BackupHeader& header : *backups) {
+    identities->insert({header.snapshot.identity, header.base_identity});
+  }
+  identities->erase("");
+}
+
 Result<SourceListing> list_sources(repository::ObjectStore& store, const proto::StandbyJob& job) {
   const proto::Standby& standby = job.standby();
   SourceListing listing;
+  if (is_at_demotion(standby)) {
+    listing.own_identities.emplace();
+  }
   for (int index = 0; index < standby.members_size(); ++index) {
     const std::string& volume = standby.members(index).volume();
     const auto lineages = load_newest_lineages(store, volume);
@@ -70,9 +91,12 @@ Result<SourceListing> list_sources(repository::ObjectStore& store, const proto::
       return tl::unexpected(lineages.error());
     }
     for (const auto& [cluster, lineage] : *lineages) {
-      listing.has_own_backups |= cluster == job.own_cluster();
-      if (cluster == job.own_cluster() ||
-          (!standby.source_cluster().empty() && cluster != standby.source_cluster())) {
+      if (cluster == job.own_cluster()) {
+        listing.has_own_backups = true;
+        add_own_identities(lineage, listing.own_identities);
+        continue;
+      }
+      if (!standby.source_cluster().empty() && cluster != standby.source_cluster()) {
         continue;
       }
       Result<Candidates> backups = read_headers(lineage, /*applied_job_number=*/0);
@@ -99,7 +123,12 @@ Result<std::vector<Candidates>> list_candidates(repository::ObjectStore& store,
       if (is_at_demotion(standby) && !standby.has_baseline()) {
         *report.mutable_baseline() = make_baseline(listing);
       }
-      return select_source(job, std::move(listing));
+      const auto own_identities = listing.own_identities;
+      Result<std::vector<Candidates>> source = select_source(job, std::move(listing));
+      if (source && is_at_demotion(standby)) {
+        report.set_conflicting_snapshot(find_conflicting_snapshot(job, *source, own_identities));
+      }
+      return source;
     });
   }
   std::vector<Candidates> candidates;

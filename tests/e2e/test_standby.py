@@ -12,8 +12,8 @@ import pytest
 
 from conftest import manage_cluster
 from support.catalog_backup import back_up_catalog, restore_catalog
-from support.cluster import (BINARY, MIB, REPOSITORY, Cluster, assert_failure, run_program,
-                             wait_until)
+from support.cluster import (BINARY, MIB, RELEASE_0_3_BINARY, REPOSITORY, Cluster, assert_failure,
+                             run_program, wait_until)
 
 BLOCK = 4096
 OFFSITE = ("--repository", "offsite")
@@ -271,6 +271,100 @@ def test_demoted_volume_reports_an_earlier_backup_and_imports_it_on_request(site
     assert demote_volume(a, "returned", "--from", "newer")["snapshot"] == "newer"
     promote_and_attach(a, "returned")
     a.assert_contents("returned", b"b" * MIB)
+
+
+def test_demoted_volume_follows_a_site_with_which_it_shares_only_a_backup(sites: Sites) -> None:
+    a, b = sites.a, sites.b
+    a.create_attached_volume("expired", MIB)
+    back_up_marker(a, "expired", "common", b"a")
+    sites.create_standby("expired")
+    promote_and_attach(b, "expired")
+    b.run_command("backup", "create", "expired@common", *OFFSITE)
+    a.run_command("snapshot", "delete", "expired@common", "--force")
+    demote_volume(a, "expired", "--max-lag", "2s")
+    back_up_marker(b, "expired", "next", b"b")
+    wait_until(lambda: a.query_json("standby", "status", "expired")[0]["snapshot"] == "next",
+               "the demoted volume follows the second site")
+
+
+def test_promotion_is_refused_after_a_second_takeover(sites: Sites) -> None:
+    a, b = sites.a, sites.b
+    a.create_attached_volume("twice", MIB)
+    back_up_marker(a, "twice", "seed", b"0")
+    sites.create_standby("twice")
+    promote_and_attach(b, "twice")
+    b.run_command("backup", "create", "twice@seed", *OFFSITE)
+    back_up_marker(b, "twice", "common", b"b")
+    demote_volume(a, "twice", "--from", "common")
+    promote_and_attach(a, "twice")
+    back_up_marker(a, "twice", "newer", b"a")
+    b.run_command("snapshot", "delete", "twice@common", "--force")
+    demote_volume(b, "twice")
+    assert_failure(b.run_command("standby", "promote", "twice", check=False), "--at newer")
+
+
+def test_demoted_volume_backs_up_no_earlier_snapshot(sites: Sites) -> None:
+    sites.a.run_command("volume", "create", "unsent", "--size", MIB)
+    sites.a.run_command("snapshot", "create", "unsent@old")
+    demote_volume(sites.a, "unsent")
+    assert_failure(sites.a.run_command("backup", "create", "unsent@old", *OFFSITE, check=False),
+                   "precedes the demotion")
+
+
+def test_repeated_promotion_without_a_wait_imports_the_other_demotion(sites: Sites) -> None:
+    """The command of release 0.3.0 sends the same requests."""
+    a, b = sites.a, sites.b
+    a.create_attached_volume("looped", MIB)
+    back_up_marker(a, "looped", "common", b"a")
+    sites.create_standby("looped")
+    promote_and_attach(b, "looped")
+    b.run_command("backup", "create", "looped@common", *OFFSITE)
+    demote_volume(a, "looped")
+    snapshot = demote_volume(b, "looped")["snapshot"]
+    b.run_command("backup", "create", f"looped@{snapshot}", *OFFSITE)
+    wait_until(lambda: a.run_command("standby", "promote", "looped", "--at", snapshot, "--no-wait",
+                                     check=False).returncode == 0, "the promotion is accepted")
+
+
+def test_promotion_at_a_snapshot_fails_with_an_old_worker(
+        make_cluster: Callable[[str], Cluster], tmp_path: Path) -> None:
+    site = make_cluster("a")
+    site.start_cluster(nodes=3, capacity="64MiB")
+    (tmp_path / "offsite").mkdir()
+    site.run_command("repository", "add", "offsite", f"file://{tmp_path}/offsite")
+    site.kill_processes("worker-0")
+    run_program(RELEASE_0_3_BINARY, "cluster", "start", site.directory, "worker-0")
+    site.run_command("volume", "create", "db", "--size", MIB)
+    demote_volume(site, "db")
+    assert_failure(site.run_command("standby", "promote", "db", "--at", "next", check=False),
+                   "upgrade the workers")
+
+
+@pytest.mark.parametrize("write_offset", [0, 28 * MIB])
+def test_first_import_of_a_demoted_volume_counts_its_diverged_blocks(
+        make_cluster: Callable[[str], Cluster], tmp_path: Path, write_offset: int) -> None:
+    """The first site has space for two versions of 28 MiB, and the import writes a third."""
+    a, b = make_cluster("a"), make_cluster("b")
+    (tmp_path / "offsite").mkdir()
+    for cluster, capacity in ((a, "76MiB"), (b, "128MiB")):
+        cluster.start_cluster(nodes=3, capacity=capacity)
+        cluster.run_command("repository", "add", "offsite", f"file://{tmp_path}/offsite")
+    a.create_attached_volume("db", 56 * MIB)
+    back_up_marker(a, "db", "common", random.randbytes(28))
+    b.run_command("standby", "create", "db", *OFFSITE)
+    a.write_export("db", random.randbytes(28 * MIB))
+    promote_and_attach(b, "db")
+    b.run_command("backup", "create", "db@common", *OFFSITE)
+    snapshot = demote_volume(a, "db", "--max-lag", "2s")["snapshot"]
+    b.write_export("db", random.randbytes(MIB if write_offset else 28 * MIB), write_offset)
+    b.run_command("snapshot", "create", "db@next")
+    b.run_command("backup", "create", "db@next", *OFFSITE)
+    wait_until(lambda: "imports would add" in a.run_command("standby", "status").stdout,
+               "the import is refused")
+    added_bytes = int(re.findall(r"imports would add (\d+)",
+                                 a.run_command("standby", "status").stdout)[0])
+    assert added_bytes == pytest.approx((29 if write_offset else 28) * MIB, abs=BLOCK)
+    promote_and_attach(a, "db", "--at", snapshot)
 
 
 def test_demotion_is_called_off_under_a_name_that_no_other_site_has(sites: Sites) -> None:

@@ -24,6 +24,8 @@ struct StandbyEntry {
   std::string last_error;
   uint32_t failure_count = 0;
   Instant next_step_time;
+  // Until then, the latest poll counts as evidence that the demotion's contents are the newest.
+  Instant conflict_check_expiry_time;
   uint64_t job_id = 0;
   bool is_step_running = false;
   bool has_poll_succeeded = false;   // The latest.

@@ -25,6 +25,7 @@ constexpr Duration kDeletionInterval = 5s;
 constexpr int kPollsPerMaxLag = 20;
 constexpr Duration kMaxPollInterval = 1min;
 constexpr Duration kRequestedPollInterval = 1s;  // While a command waits for a snapshot.
+constexpr Duration kMaxPollDelay = 10s;          // After it, the previous poll is outdated.
 constexpr size_t kMaxRunningRequestCount = 256;
 
 void add_name(const std::string& volume, const std::string& snapshot,
@@ -144,8 +145,7 @@ void StandbyDriver::start_update(StandbyEntry& entry) {
   proto::Standby& description = *job.mutable_standby()->mutable_standby();
   description = table.describe_standby(entry);
   if (is_at_demotion(standby)) {
-    // A worker of release 0.3.0 would import any snapshot that its clock places after this time.
-    description.set_cut_unix_seconds(INT64_MAX);
+    description.set_cut_unix_seconds(kUnorderedCutUnixSeconds);
   }
   job.mutable_standby()->set_requested_snapshot(table.get_requested_snapshot(entry));
   job.mutable_standby()->set_ignores_partial_cut(entry.ignores_partial_cut);
@@ -190,8 +190,7 @@ void StandbyDriver::finish_update(StandbyEntry& entry, const proto::JobResult& r
   });
   if (status && !result.has_standby_report() &&
       (is_at_demotion(entry.record) || request_number != 0)) {
-    status = make_error(ErrorCode::kUnsupportedVersion,
-                        "its worker cannot check the source's backups; upgrade the workers");
+    status = make_error(ErrorCode::kUnsupportedVersion, "{}", kOutdatedWorkerMessage);
   }
   entry.has_poll_succeeded = status.has_value();
   entry.ignores_partial_cut = !status && (status.error().code == ErrorCode::kCorruption ||
@@ -199,8 +198,12 @@ void StandbyDriver::finish_update(StandbyEntry& entry, const proto::JobResult& r
   entry.request.confirmed_number = status ? request_number : 0;
   finish_step(entry, status);
 
-  // The error about an ignored backup must not delay the import of the next.
   const Instant now = context_.get_time();
+  entry.conflict_check_expiry_time =
+      report.has_conflicting_snapshot() && report.conflicting_snapshot().empty()
+          ? now + get_poll_interval(entry.record) + kMaxPollDelay
+          : Instant();
+  // The error about an ignored backup must not delay the import of the next.
   if (status ||
       (is_at_demotion(entry.record) && status.error().code == ErrorCode::kFailedPrecondition)) {
     entry.next_step_time = now + get_poll_interval(entry.record);

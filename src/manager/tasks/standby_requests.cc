@@ -198,8 +198,42 @@ Result<Entries> select_standbys(StandbyTable& table, const Change& change, bool 
   return entries;
 }
 
-Result<> check_promotable(const StandbyTable& table, const StandbyEntry& entry,
+// A poll reports only at its end, so an import is the only sign of what a running one has found.
+bool has_begun_import(ClusterState& state, const proto::Standby& standby) {
+  return std::ranges::any_of(standby.members(), [&](const proto::Standby::Member& member) {
+    const VolumeState* volume = state.find_volume(member.volume());
+    return volume != nullptr && (volume->record.has_import_state() ||
+                                 volume->record.snapshot_epoch() > member.demotion_epoch());
+  });
+}
+
+// A demotion's contents can be of any age, so only a recent poll can show that they are the newest.
+Result<> check_demotion_is_current(const JobContext& jobs, const StandbyEntry& entry) {
+  const proto::Standby& record = entry.record;
+  if (!record.conflicting_snapshot().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "standby '{0}' has not imported the source's snapshot '{1}', which may be "
+                      "newer than its contents; promote it with --at {1} to import that, or with "
+                      "--at {2} to keep them",
+                      record.name(), record.conflicting_snapshot(), record.members(0).snapshot());
+  }
+  if (jobs.leader.get_time() < entry.conflict_check_expiry_time &&
+      !has_begun_import(jobs.leader.state, record)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "standby '{}' has the contents of its demotion, and the other site may have "
+      "backed up newer ones: {}. Promote it with --at and that site's snapshot to "
+      "import that, or with --at {} to keep them",
+      record.name(),
+      entry.last_error.empty() ? "no recent poll of the repository has ended" : entry.last_error,
+      record.members(0).snapshot());
+}
+
+Result<> check_promotable(const JobContext& jobs, const StandbyEntry& entry,
                           const std::string& expected_snapshot) {
+  const StandbyTable& table = jobs.standbys;
   const proto::Standby& record = entry.record;
   if (!expected_snapshot.empty() && !has_cut_name(record, expected_snapshot)) {
     return make_error(
@@ -212,21 +246,16 @@ Result<> check_promotable(const StandbyTable& table, const StandbyEntry& entry,
     return make_error(ErrorCode::kFailedPrecondition, "standby '{}' was not promoted: {}",
                       record.name(), table.describe_standby(entry).last_error());
   }
-  if (expected_snapshot.empty() && is_at_demotion(record) &&
-      !record.conflicting_snapshot().empty() && record.state() != proto::Standby::PROMOTING) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "standby '{0}' has not imported the source's snapshot '{1}', which may be "
-                      "newer than its contents; promote it with --at {1} to import that, or with "
-                      "--at {2} to keep them",
-                      record.name(), record.conflicting_snapshot(), record.members(0).snapshot());
-  }
   for (const proto::Standby::Member& member : record.members()) {
     if (table.find_cut_snapshot(member) == nullptr) {
       return make_error(ErrorCode::kFailedPrecondition, "standby '{}' has no recovery point yet",
                         record.name());
     }
   }
-  return {};
+  return expected_snapshot.empty() && is_at_demotion(record) &&
+                 record.state() != proto::Standby::PROMOTING
+             ? check_demotion_is_current(jobs, entry)
+             : Result<>();
 }
 
 // The job's worker gets no further request accepted, and a promotion's revert fences its writes.
@@ -243,8 +272,7 @@ void cancel_step(JobQueue& queue, StandbyEntry& entry) {
 
 Result<> change_existing_standbys(JobContext& jobs, const Change& change, const Entries& entries) {
   for (const StandbyEntry* entry : entries) {
-    if (Result<> promotable =
-            check_promotable(jobs.standbys, *entry, change.expected_source_snapshot());
+    if (Result<> promotable = check_promotable(jobs, *entry, change.expected_source_snapshot());
         !promotable && change.action() == Change::PROMOTE) {
       return promotable;
     }
@@ -317,14 +345,28 @@ void set_source_cluster(JobContext& jobs, StandbyEntry& entry, const std::string
   }
   cancel_step(jobs.queue, entry);
   entry.has_poll_succeeded = false;
+  entry.conflict_check_expiry_time = {};
   record.set_source_cluster(cluster);
   jobs.standbys.save_standby(entry);
 }
 
+// A demoted standby imports some snapshots only on request. `promote --at` sends just its
+// expectation with --no-wait, and in release 0.3.0.
+const std::string& get_snapshot_to_import(const Change& change, const proto::Standby& standby) {
+  return change.requested_snapshot().empty() && is_at_demotion(standby) &&
+                 !has_cut_name(standby, change.expected_source_snapshot())
+             ? change.expected_source_snapshot()
+             : change.requested_snapshot();
+}
+
 Result<> request_snapshot(const AdminContext& context, const Change& change, StandbyEntry& entry) {
+  const std::string& snapshot = get_snapshot_to_import(change, entry.record);
+  if (snapshot.empty()) {
+    return {};
+  }
   SnapshotRequest& request = entry.request;
   const std::string current = context.jobs->standbys.get_requested_snapshot(entry);
-  if (!current.empty() && current != change.requested_snapshot()) {
+  if (!current.empty() && current != snapshot) {
     return make_error(ErrorCode::kUnavailable,
                       "another command waits until standby '{}' is at snapshot '{}'",
                       entry.record.name(), current);
@@ -332,7 +374,7 @@ Result<> request_snapshot(const AdminContext& context, const Change& change, Sta
   if (current.empty() || request.requester_ids.size() > kMaxRequesterCount) {
     request.requester_ids.clear();
   }
-  request.snapshot = change.requested_snapshot();
+  request.snapshot = snapshot;
   request.expiry_time = context.get_time() + kSnapshotRequestTimeout;
   if (request.requester_ids.insert(change.requester_id()).second) {
     ++request.number;
@@ -386,7 +428,7 @@ Result<> change_standbys(const AdminContext& context, const proto::AdminRequest&
   return select_standbys(context.jobs->standbys, change, /*is_strict=*/false)
       .and_then([&](const Entries& entries) -> Result<> {
         for (StandbyEntry* entry : entries) {
-          if (change.action() == Change::LIST && !change.requested_snapshot().empty()) {
+          if (change.action() == Change::LIST) {
             if (Result<> requested = request_snapshot(context, change, *entry); !requested) {
               return requested;
             }
