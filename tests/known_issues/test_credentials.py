@@ -40,12 +40,17 @@ def export_over_tcp(secure: TlsCluster) -> Path:
     return secure.issue_credential("nbd-client", "db")
 
 
+def connect_over_tcp(secure: TlsCluster, credential: Path, export: str = "db") -> nbd.NBD:
+    handle = nbd.NBD()
+    handle.set_uri_allow_local_file(True)
+    handle.connect_uri(secure.get_nbd_uri(export, credential))
+    return handle
+
+
 @fails_always
 def test_removed_authority_loses_its_open_connections(secure: TlsCluster, tmp_path: Path) -> None:
     credential = export_over_tcp(secure)
-    handle = nbd.NBD()
-    handle.set_uri_allow_local_file(True)
-    handle.connect_uri(secure.get_nbd_uri("db", credential))
+    handle = connect_over_tcp(secure, credential)
     handle.pwrite(OLD_BLOCK, 0)
     run_steadydisk("tls", "init", tmp_path / "new")
     for name in ("ca-key.pem", "ca-cert.pem"):
@@ -153,3 +158,39 @@ def test_nbd_listener_answers_close_notify_after_a_disconnect(secure: TlsCluster
                 session.unwrap()
             except OSError as error:
                 expect_true(False, f"the listener has sent no close_notify: {error!r}")
+
+
+@fails_sometimes
+def test_idle_tcp_client_stays_a_user_after_another_has_connected(secure: TlsCluster) -> None:
+    cluster = secure.cluster
+    secure.addresses["nbd"] = (secure.host, 10809)
+    command = [BINARY, "gateway", "--name", "tcp", "--managers", secure.manager_address,
+               "--data-directory", cluster.directory / "tcp", f"--nbd-listen={secure.host}:10809",
+               "--tls-directory", secure.issue_credential("gateway", "tcp")]
+
+    def wait_for_gateway(state: str) -> None:
+        wait_until(lambda: any((entry["name"], entry["state"]) == ("tcp", state)
+                               for entry in cluster.get_status()["gateways"]), f"tcp is {state}")
+
+    def start_gateway() -> subprocess.Popen[bytes]:
+        process = secure.stack.enter_context(subprocess.Popen(command))
+        secure.stack.callback(process.kill)
+        wait_for_gateway("up")
+        return process
+    gateway = start_gateway()
+    cluster.create_attached_volume("db", MIB, "tcp")
+    export = cluster.query_json("volume", "show", "db")["nbd_export"]
+    credential = secure.issue_credential("nbd-client", "db")
+    idle_handle = connect_over_tcp(secure, credential, export)
+    idle_handle.pwrite(OLD_BLOCK, 0)
+    time.sleep(1)  # The gateway stores its record of the client.
+    gateway.kill()
+    wait_for_gateway("down")
+    start_gateway()
+    other_handle = connect_over_tcp(secure, credential, export)
+    other_handle.pread(len(OLD_BLOCK), 0)
+    other_handle.shutdown()
+    time.sleep(1)
+
+    result = cluster.run_command("volume", "detach", "db", check=False)
+    expect_true(result.returncode != 0, "the volume is detached without --force")
