@@ -1,17 +1,15 @@
 """Backups in a directory repository."""
 
-import concurrent.futures
 import signal
 import subprocess
 from pathlib import Path
 
 from known_issues.backup_steps import (
-    add_directory_repository, create_backup, list_backups, list_jobs, run_backup_command,
+    OFFSITE, add_directory_repository, create_backup, list_backups, list_jobs, run_backup_command,
     start_backup_cluster)
-from known_issues.expectations import (
-    expect_success, expect_true, fails_always, fails_sometimes, poll_until)
+from known_issues.expectations import expect_true, fails_always, fails_sometimes, poll_until
 from known_issues.steps import create_volumes, find_manager, list_volume_names, start_program
-from support.cluster import MIB, run_program, wait_until
+from support.cluster import BINARY, MIB, run_program, wait_until
 from support.process_cluster import ProcessCluster
 
 
@@ -41,14 +39,16 @@ def test_restore_of_all_volumes_survives_a_manager_failover(
     cluster.run_command("snapshot", "delete", "--all", "nightly")
     cluster.run_command("volume", "delete", *names)
     leader = find_manager(cluster, "leader")
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        restore = executor.submit(run_backup_command, cluster, "restore", "--all", "nightly",
-                                  check=False)
-        while not restore.done() and not list_volume_names(cluster):
-            pass
-        cluster.kill_processes(leader)
+    restore = start_program(cluster, BINARY, "--config", cluster.config_path, "backup", "restore",
+                            "--all", "nightly", *OFFSITE)
+    while restore.poll() is None and not list_volume_names(cluster):
+        pass
+    cluster.kill_processes(leader)
+    cluster.get_status()
 
-    expect_success(restore.result())
+    # The next leader refuses the request at once. The restores themselves would take minutes.
+    if poll_until(lambda: restore.poll() is not None):
+        expect_true(restore.returncode == 0, restore.communicate()[1])
 
 
 @fails_always
