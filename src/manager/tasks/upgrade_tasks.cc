@@ -156,7 +156,10 @@ class FinalizeTask final : public AdminTask {
         target_version_(request.target_version()),
         forgets_clients_(request.forget_clients()) {}
 
-  Outcome advance_task(bool /*is_expired*/) override {
+  Outcome advance_task(bool is_expired) override {
+    if (gateway_wait_) {
+      return finish_after(*gateway_wait_, is_expired);
+    }
     const proto::UpgradeStatus status = assess_upgrade(context_);
     if (target_version_ != 0 && status.cluster_version() >= target_version_) {
       return Result<>{};
@@ -177,7 +180,13 @@ class FinalizeTask final : public AdminTask {
     }
     raise_cluster_version(context_, static_cast<FormatVersion>(status.target_version()),
                           forgets_clients_);
-    return Result<>{};
+    // A gateway that restarts before it has stored its first marks refuses all new plain names.
+    std::vector<std::string> gateway_names;
+    for (const auto& [name, gateway] : state_.get_gateways()) {
+      gateway_names.push_back(name);
+    }
+    gateway_wait_.emplace().add_gateways(context_, gateway_names);
+    return finish_after(*gateway_wait_, is_expired);
   }
 
   void fill_reply(proto::AdminReply& reply) const override {
@@ -187,6 +196,7 @@ class FinalizeTask final : public AdminTask {
  private:
   uint32_t target_version_;
   bool forgets_clients_;
+  std::optional<GatewayWait> gateway_wait_;
   Instant start_time_ = context_.get_time();
   uint64_t check_count_ = context_.control_hosts.get_check_count();
 };

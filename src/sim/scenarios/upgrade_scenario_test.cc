@@ -115,6 +115,28 @@ TEST_F(UpgradeScenarioTest, DaemonsRememberTheVersionWithoutAManager) {
   EXPECT_EQ(get_cluster_version(get_gateway(1)), kNewestVersion);
 }
 
+TEST_F(UpgradeScenarioTest, PowerLossJustAfterTheRiseRefusesNoPlainName) {
+  world.run_for(10s);
+  SimulatedProcess& gateway_process = get_gateway(1).get_process();
+  gateway_process.set_paused(true);
+  bool has_resumed = false;
+  world.schedule_event(100ms, [&] {
+    has_resumed = true;
+    gateway_process.set_paused(false);
+  });
+  ASSERT_TRUE(execute_request("finalize_upgrade { forget_clients: true }"));
+  for (Host* host : cluster.get_hosts()) {
+    host->crash(CrashKind::kPowerLoss);
+  }
+  ASSERT_TRUE(world.run_until([&] { return has_resumed; }));
+  std::ranges::for_each(cluster.get_hosts(), &Host::start);
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  ASSERT_TRUE(execute_request("create_volumes { names: 'new' size_bytes: 4194304 }"));
+  const auto reply = execute_request("attach_volumes { names: 'new' gateway: 'gateway1' }");
+  ASSERT_TRUE(reply);
+  EXPECT_FALSE(reply->exports(0).is_plain_name_refused());
+}
+
 TEST_F(UpgradeScenarioTest, NodeWithoutAManagerLearnsTheVersionFromItsPeers) {
   NodeHost& voter = *list_voters().back();
   volume = open_export("v");
