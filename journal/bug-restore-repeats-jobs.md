@@ -23,3 +23,4 @@ repetition harms nothing.
 **Cost and limits.** At first, the merge at a silent node's return also failed the restores that had been started since the first one,
 as an independent tester (a model) showed. Such a merge now keeps them (`ReturnOfASilentNodeKeepsTheJobsSinceTheLastMerge`). It cannot be
 told from a restore without `catalog restore` of a backup that was taken while processes were silent, whose jobs therefore run again.
+A removed process no longer counts as silent for this (`RemovedSilentNodeKeepsNoJob`), which a second tester showed to be necessary.

@@ -34,9 +34,7 @@ class CatalogMerge {
       : catalog_(std::move(catalog)), inventory_(inventory) {}
 
   CatalogContents merge_catalog(int64_t unix_seconds, uint64_t random_bits) {
-    const bool is_continuation =
-        !catalog_.cluster->is_from_backup() && (!catalog_.cluster->silent_node_ids().empty() ||
-                                                !catalog_.cluster->silent_gateway_names().empty());
+    const bool is_continuation = awaits_silent_process();
     merge_processes(catalog_, inventory_);
     unpack_volumes();
     collect_evidence();
@@ -67,6 +65,21 @@ class CatalogMerge {
   }
 
  private:
+  // True if a process that missed the previous merge can still return, and so start this one.
+  bool awaits_silent_process() const {
+    const proto::ClusterRecord& cluster = *catalog_.cluster;
+    const auto is_node_awaited = [&](const proto::NodeRecord& node) {
+      return !node.is_replaced() && std::ranges::count(cluster.silent_node_ids(), node.id()) > 0;
+    };
+    const auto is_gateway_awaited = [&](const proto::GatewayRecord& gateway) {
+      return !gateway.is_removed() &&
+             std::ranges::count(cluster.silent_gateway_names(), gateway.name()) > 0;
+    };
+    return !cluster.is_from_backup() &&
+           (std::ranges::any_of(catalog_.nodes, is_node_awaited) ||
+            std::ranges::any_of(catalog_.gateways, is_gateway_awaited));
+  }
+
   void unpack_volumes() {
     for (proto::VolumeRecord& volume : std::exchange(catalog_.volumes, {})) {
       VolumeRecords& records = volumes_[volume.id()];

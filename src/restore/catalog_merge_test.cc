@@ -159,6 +159,14 @@ TEST_F(CatalogMergeTest, ReturnOfASilentNodeKeepsTheJobsSinceTheLastMerge) {
   EXPECT_EQ(get_catalog().jobs.size(), 0);
 }
 
+TEST_F(CatalogMergeTest, RemovedSilentNodeKeepsNoJob) {
+  get_catalog().cluster->add_silent_node_ids(6);
+  get_catalog().nodes.back().set_is_replaced(true);
+  get_catalog().jobs.push_back(parse_message<proto::JobRecord>("job { restore {} }"));
+  apply_merge();
+  EXPECT_EQ(get_catalog().jobs.size(), 0);
+}
+
 TEST_F(CatalogMergeTest, RebuiltCopyStillMakesUpForItsSilentNode) {
   get_catalog().cluster->set_format_version(2);
   get_catalog().nodes[2].set_start_count(7);

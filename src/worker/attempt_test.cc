@@ -225,6 +225,11 @@ TEST_F(AttemptTest, SchedulePrunesOnlyTheMembersOfItsFailedGroupBackups) {
   const proto::JobResult result = run_attempt();
   ASSERT_TRUE(result.has_prune_selection());
   EXPECT_THAT(result.prune_selection().lineages().at(lineage_).numbers(), ElementsAre(9));
+
+  // Without the period's start, a member may belong to a backup that the catalog has not recorded.
+  get_state().clear_prune_job_number();
+  get_state().clear_first_tracked_job_number();
+  EXPECT_FALSE(run_attempt().has_prune_selection());
 }
 
 TEST_F(AttemptTest, IncrementOfARetryDoesNotMakeTheInterruptedAttemptDamage) {

@@ -35,10 +35,15 @@ def tenant(secure):
 
 
 @pytest.fixture
-def plugin(secure, tenant):
+def tenant_config(secure, tenant):
+    """One for each tenant: a second credential would replace the files under a starting reader."""
+    return secure.write_client_config(secure.issue_credential("provisioner", tenant))
+
+
+@pytest.fixture
+def plugin(tenant_config):
     """A controller with the credential of a new tenant."""
-    with run_controller(
-            secure.write_client_config(secure.issue_credential("provisioner", tenant))) as plugin:
+    with run_controller(tenant_config) as plugin:
         yield plugin
 
 
@@ -203,13 +208,13 @@ def test_call_is_aborted_while_an_abandoned_one_runs(secure, plugin):
 
 
 @pytest.fixture
-def relayed_controller(secure, tenant):
+def relayed_controller(secure, tenant_config):
     """A second controller of the tenant, and the relay between it and the manager."""
     with contextlib.ExitStack() as stack:
         relay = Relay(stack, secure.manager_address)
-        path = secure.write_client_config(secure.issue_credential("provisioner", tenant))
-        relayed_path = path.with_suffix(".relayed.toml")
-        relayed_path.write_text(path.read_text().replace(secure.manager_address, relay.address))
+        relayed_path = tenant_config.with_suffix(".relayed.toml")
+        relayed_path.write_text(
+            tenant_config.read_text().replace(secure.manager_address, relay.address))
         controller = stack.enter_context(run_controller(relayed_path))
         controller.call_method("ListVolumes")
         yield controller, relay

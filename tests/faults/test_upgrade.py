@@ -172,7 +172,8 @@ def test_cluster_upgrades_and_rolls_back_whole(make_cluster, tmp_path, roles):
         for binary in (BINARY, OLD_BINARY, BINARY):
             for name in list_daemons(cluster, *roles):
                 restarter.roll_daemon(name, binary)
-            assert list_settings() == settings
+            # A new leader learns the tenant's used_bytes from the nodes' reports.
+            wait_until(lambda: list_settings() == settings, "the settings are unchanged")
             assert query_old_json("volume", "show", "imported")["state"] == "importing"
             wait_for_spares(cluster, "red/disk")
             for export in ("red/disk", "red/disk@monday"):

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
@@ -362,8 +363,9 @@ void prepare_initialization(const JobContext& context, const proto::Job& job,
   if (!repository) {
     return;
   }
-  for (const auto& [volume_id, lineage] : (*repository)->lineages) {
-    if (assignment.lineages_size() < kMaxSampledLineageCount &&
+  // The directory of a lineage without backups may have been removed on purpose.
+  for (const auto& [volume_id, lineage] : std::views::reverse((*repository)->lineages)) {
+    if (assignment.lineages_size() < kMaxSampledLineageCount && !lineage.is_empty() &&
         (lineage.prune_job_number() != 0 || !lineage.backup_job_numbers().empty())) {
       (*assignment.mutable_lineages())[lineage.name()] =
           make_lineage_state(lineage, context.leader.get_unix_seconds());

@@ -267,11 +267,21 @@ Result<Jobs> plan_jobs(const JobContext& context, const proto::StartJobs& reques
         return plan_kind(context.leader.state, *repository, request);
       })
       .and_then([&](Jobs jobs) -> Result<Jobs> {
+        for (proto::Job& job : jobs) {
+          job.set_repository(request.repository());
+        }
+        // Like a schedule, a backup of all volumes omits the demoted ones.
+        if (const auto& backups = request.backups(); backups.consistency_group().empty() &&
+                                                     backups.snapshots_size() == 1 &&
+                                                     backups.snapshots(0).volume().empty()) {
+          std::erase_if(jobs, [&](const proto::Job& job) {
+            return !check_no_backup_precedes_demotion(context.standbys, job);
+          });
+        }
         if (jobs.empty()) {
           return make_error(ErrorCode::kInvalidArgument, "the request selects nothing");
         }
         for (proto::Job& job : jobs) {
-          job.set_repository(request.repository());
           job.set_schedule(request.schedule());
           if (Result<> allowed = check_no_backup_precedes_demotion(context.standbys, job);
               !allowed) {

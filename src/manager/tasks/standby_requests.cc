@@ -237,10 +237,12 @@ Result<> check_promotable(const JobContext& jobs, const StandbyEntry& entry,
   const proto::Standby& record = entry.record;
   if (!expected_snapshot.empty() && !has_cut_name(record, expected_snapshot)) {
     return make_error(
-        ErrorCode::kFailedPrecondition, "standby '{}' is at snapshot '{}', expected '{}'",
+        ErrorCode::kFailedPrecondition, "standby '{}' is at snapshot '{}', expected '{}'{}",
         record.name(),
         is_at_demotion(record) ? record.members(0).snapshot() : record.source_snapshot(),
-        expected_snapshot);
+        expected_snapshot,
+        is_at_demotion(record) ? "; it now imports that snapshot if the source has backed it up"
+                               : "");
   }
   if (record.is_paused()) {
     return make_error(ErrorCode::kFailedPrecondition, "standby '{}' was not promoted: {}",
