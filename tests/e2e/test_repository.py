@@ -271,6 +271,24 @@ def test_added_again_repository_forgets_erased_backups_despite_its_marker(
     repository.run_backup("prune", repository.name)
 
 
+def test_added_again_repository_keeps_the_base_beside_erased_empty_lineages(
+        repository: Repository) -> None:
+    cluster = repository.cluster
+    older_names = [f"{repository.name}-{index}" for index in range(8)]
+    live_name = f"{repository.name}-live"
+    cluster.run_command("volume", "create", *older_names, "--size", MIB)
+    cluster.run_command("snapshot", "create", *(f"{name}@first" for name in older_names))
+    repository.run_backup("create", *(f"{name}@first" for name in older_names))
+    repository.run_backup("prune", *older_names, "--keep", 0)
+    shutil.rmtree(repository.directory / "lineages")
+    cluster.run_command("volume", "create", live_name, "--size", MIB)
+    for snapshot in ("first", "second"):
+        cluster.run_command("snapshot", "create", f"{live_name}@{snapshot}")
+        repository.run_backup("create", f"{live_name}@{snapshot}")
+        repository.add_to(cluster)
+    assert repository.run_backup("list", live_name)[-1]["is_incremental"]
+
+
 def test_added_again_repository_prunes_the_backups_of_a_deleted_volume(
         repository: Repository) -> None:
     cluster, name = repository.cluster, repository.name

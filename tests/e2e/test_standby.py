@@ -311,6 +311,15 @@ def test_demoted_volume_backs_up_no_earlier_snapshot(sites: Sites) -> None:
                    "precedes the demotion")
 
 
+def test_backup_of_all_volumes_omits_a_demoted_one(sites: Sites) -> None:
+    sites.a.run_command("volume", "create", "omitted", "included", "--size", MIB)
+    sites.a.run_command("snapshot", "create", "omitted@both", "included@both")
+    demote_volume(sites.a, "omitted")
+    sites.a.run_command("backup", "create", "--all", "both", *OFFSITE)
+    assert [len(sites.a.query_json("backup", "list", name, *OFFSITE))
+            for name in ("omitted", "included")] == [0, 1]
+
+
 def test_repeated_promotion_without_a_wait_imports_the_other_demotion(sites: Sites) -> None:
     """The command of release 0.3.0 sends the same requests."""
     a, b = sites.a, sites.b

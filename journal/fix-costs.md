@@ -1,0 +1,18 @@
+# What the fixes after 0.3.0 cost the storm
+
+`steadydisk bench storm --no-baselines` on an otherwise idle machine with 32 cores. Commits e90c8187 and 45eb4d8f alternated, three runs each.
+
+| | e90c8187 | 45eb4d8f |
+| --- | --- | --- |
+| Storm / idle, write p99 | 1.01, 1.15, 1.17 | 1.14, 1.07, 1.00 |
+| Rebuild / idle, write p99 | 1.25, 1.27, 1.33 | 1.39, 1.24, 1.15 |
+| Rebuild write p99, ms | 1.81, 1.38, 1.78 | 1.60, 1.51, 1.69 |
+| Storm write p99.99, ms | 3.8, 2.6, 4.0 | 6.1, 3.1, 3.7 |
+| Late writes per million, storm | 0, 0, 3.3 | 26.6, 0, 0 |
+| Rebuild, MB/s per survivor | 33.7, 41.0, 37.0 | 37.2, 37.8, 34.6 |
+
+No run had a wrong read or an I/O error, and each kept P5. The ranges overlap. The worst run for late writes was one of the new commit;
+its cause was not traced.
+
+The scenario has no racks, so it does not show what [three racks](bug-rack-held-voter-and-spare.md) lose with their spares. The additional
+requests of backups and prunes were counted, but not timed.
