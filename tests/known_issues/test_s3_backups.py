@@ -122,6 +122,28 @@ def test_restore_of_all_volumes_notices_short_listings(cluster: ProcessCluster) 
 
 
 @fails_sometimes
+def test_group_backup_retries_a_short_listing(cluster: ProcessCluster) -> None:
+    manifest_keys: list[str] = []
+    empty_prefixes: list[str] = []
+
+    def handle_request(request: Request) -> Reply:
+        reply = forward_to_s3(request)
+        prefix = request.get_query().get("prefix", "")
+        if request.method == "PUT" and ".manifest" in request.get_key():
+            manifest_keys.append(request.get_key())
+        elif ("/lineages/" in prefix and len(manifest_keys) == 2 and not empty_prefixes and
+              manifest_keys[0].startswith(prefix)):
+            empty_prefixes.append(prefix)
+            reply.body = re.sub(rb"<Version>.*</Version>", b"", reply.body)
+        return reply
+    add_proxied_repository(cluster, handle_request)
+    create_volumes(cluster, 2, MIB, *GROUP)
+    result = create_backup(cluster, *GROUP, "monday", check=False)
+
+    expect_success(result)
+
+
+@fails_sometimes
 def test_locked_schedule_has_a_constant_request_count(cluster: ProcessCluster) -> None:
     request_counts = [0]  # One for each run.
 

@@ -2,11 +2,13 @@
 
 import os
 import subprocess
+import time
 
 import nbd
 import pytest
 
-from known_issues.backup_steps import GROUP, OFFSITE, add_directory_repository, create_backup
+from known_issues.backup_steps import (
+    GROUP, OFFSITE, add_directory_repository, create_backup, run_backup_command)
 from known_issues.expectations import expect_true, fails_always, fails_sometimes, poll_until
 from known_issues.steps import NEW_BLOCK, attach_volume
 from known_issues.test_standbys import NAMES, MakeCluster, corrupt_block, get_standby, start_sites
@@ -101,3 +103,63 @@ def test_promotion_after_a_test_promotion_has_the_newest_backup(make_cluster: Ma
     expect_true(result.returncode != 0 or
                 second.read_export(attach_volume(second, "db")).startswith(NEW_BLOCK),
                 "the promoted volume lacks a write that the first site has backed up")
+
+
+def take_over_volume(site: Cluster) -> None:
+    """Promotes "db", backs the common snapshot up as the manual prescribes, and writes."""
+    snapshot = site.query_json("standby", "promote", "db")[0]["snapshot"]
+    run_backup_command(site, "create", f"db@{snapshot}")
+    site.write_export(attach_volume(site, "db"), os.urandom(len(NEW_BLOCK)))
+    site.run_command("volume", "detach", "db", "--force")
+
+
+def start_failed_over_sites(make_cluster: MakeCluster) -> list[Cluster]:
+    first, second = start_sites(make_cluster)
+    first.run_command("volume", "create", "db", "--size", MIB)
+    create_backup(first, "db@seed")
+    second.run_command("standby", "create", "db", *OFFSITE)
+    take_over_volume(second)
+    return [first, second]
+
+
+def expect_refused_promotion(site: Cluster) -> None:
+    """Repeats `promote`, which is refused in any case until the standby's first poll."""
+    is_promoted = poll_until(
+        lambda: site.run_command("standby", "promote", "db", check=False).returncode == 0)
+    expect_true(not is_promoted, "promote without --at has kept the contents before the takeover")
+
+
+@fails_sometimes
+def test_promotion_is_refused_after_a_backup_of_the_common_snapshot(
+        make_cluster: MakeCluster) -> None:
+    first, _ = start_failed_over_sites(make_cluster)
+    first.run_command("standby", "demote", "db", *OFFSITE)
+
+    expect_refused_promotion(first)
+
+
+@fails_sometimes
+def test_promotion_is_refused_with_an_unknown_source_cluster(make_cluster: MakeCluster) -> None:
+    first, second = start_failed_over_sites(make_cluster)
+    create_backup(second, "db@newer")
+    first.run_command("standby", "demote", "db", *OFFSITE, "--source-cluster", "0123abcd",
+                      check=False)
+
+    expect_refused_promotion(first)
+
+
+@fails_sometimes
+def test_promotion_is_refused_after_a_second_takeover_with_a_common_backup(
+        make_cluster: MakeCluster) -> None:
+    first, second = start_failed_over_sites(make_cluster)
+    first.run_command("standby", "demote", "db", *OFFSITE)
+    time.sleep(1.1)  # A standby imports only snapshots of a later second.
+    create_backup(second, "db@common")
+    wait_until(lambda: get_standby(first)["snapshot"] == "common", "the first site has imported it")
+    take_over_volume(first)
+    create_backup(first, "db@newest")
+    time.sleep(1.1)  # The demotion is later, so the standby does not import db@newest.
+    second.run_command("snapshot", "delete", "db@common", "--force")
+    second.run_command("standby", "demote", "db", *OFFSITE)
+
+    expect_refused_promotion(second)
