@@ -148,6 +148,10 @@ def test_cluster_upgrades_and_rolls_back_whole(make_cluster, tmp_path, roles):
     def list_settings():
         return query_old_json("tenant", "list"), query_old_json("snapshot", "schedule", "list")
 
+    def omit_usage(listings):
+        tenants, schedules = listings
+        return [tenant | {"used_bytes": None} for tenant in tenants], schedules
+
     run_program(OLD_BINARY, "cluster", "up", cluster.directory, "--tls", "--nodes", 4,
                 "--managers", 2, "--capacity", "384MiB")
     image, stream_path = os.urandom(16 * MIB), tmp_path / "monday.sdb"
@@ -172,8 +176,9 @@ def test_cluster_upgrades_and_rolls_back_whole(make_cluster, tmp_path, roles):
         for binary in (BINARY, OLD_BINARY, BINARY):
             for name in list_daemons(cluster, *roles):
                 restarter.roll_daemon(name, binary)
-            # A new leader learns the tenant's used_bytes from the nodes' reports.
-            wait_until(lambda: list_settings() == settings, "the settings are unchanged")
+            assert omit_usage(list_settings()) == omit_usage(settings)
+            # A new leader learns used_bytes from the nodes' reports.
+            wait_until(lambda: list_settings() == settings, "the tenant's usage is unchanged")
             assert query_old_json("volume", "show", "imported")["state"] == "importing"
             wait_for_spares(cluster, "red/disk")
             for export in ("red/disk", "red/disk@monday"):
