@@ -121,8 +121,8 @@ void describe_body(DescriptorBuilder builder, const proto::StartJobs& body) {
 
 void describe_body(DescriptorBuilder builder, const proto::ChangeStandbys& body) {
   if (body.action() == proto::ChangeStandbys::LIST) {
-    builder.require_role(body.requested_snapshot().empty() ? RequiredRole::kReadOnly
-                                                           : RequiredRole::kAdmin);
+    const bool has_request = !body.requested_snapshot().empty() || body.requester_id() != 0;
+    builder.require_role(has_request ? RequiredRole::kAdmin : RequiredRole::kReadOnly);
     return;
   }
   builder.add_subjects(Scope::kVolume, Access::kChangeAttachment, body.volumes())

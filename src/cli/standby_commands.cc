@@ -25,7 +25,7 @@ using Standbys = google::protobuf::RepeatedPtrField<proto::Standby>;
 using Predicate = std::function<bool(const proto::Standby&)>;
 
 constexpr Duration kPollInterval = 200ms;
-// A demotion does not need a worker, so it does not wait longer for one.
+// A demotion does not need a worker, and a promotion has --at, so neither waits longer for one.
 constexpr Duration kFirstPollTimeout = 10s;
 
 struct StandbyArguments {
@@ -34,7 +34,7 @@ struct StandbyArguments {
   std::string repository;
   std::string source_cluster;
   std::string snapshot;
-  uint64_t requester_id = 0;  // Nonzero makes a listing request `snapshot`.
+  uint64_t requester_id = 0;  // Nonzero makes a listing request `snapshot`, or else a poll.
   Duration max_lag = 60s;
   bool is_wait_skipped = false;
 };
@@ -49,7 +49,9 @@ Result<Standbys> send_change(const CommandContext& context, const StandbyArgumen
   change.set_repository(arguments.repository);
   change.set_source_cluster(arguments.source_cluster);
   change.set_max_lag_seconds(arguments.max_lag / 1s);
-  change.set_expected_source_snapshot(arguments.snapshot);
+  if (action == Change::PROMOTE) {
+    change.set_expected_source_snapshot(arguments.snapshot);
+  }
   if (action == Change::DEMOTE || arguments.requester_id != 0) {
     change.set_requested_snapshot(arguments.snapshot);
     change.set_requester_id(arguments.requester_id);
@@ -131,11 +133,31 @@ Result<Standbys> wait_for_standbys(const CommandContext& context, const StandbyA
 
 bool has_cut(const proto::Standby& standby) { return standby.cut_unix_seconds() != 0; }
 
+uint64_t draw_requester_id() {
+  std::random_device random;
+  return std::uniform_int_distribution<uint64_t>(1)(random);
+}
+
+// The other site may have taken over since the last poll of a standby that is at its demotion.
+Result<Standbys> wait_for_conflict_checks(const CommandContext& context,
+                                          StandbyArguments arguments) {
+  arguments.is_wait_skipped = false;
+  StandbyArguments request = arguments;
+  request.requester_id = draw_requester_id();
+  return wait_for_standbys(context, request, [](const proto::Standby&) { return true; })
+      .and_then([&](const Standbys&) {
+        const auto poll_deadline = std::chrono::steady_clock::now() + kFirstPollTimeout;
+        return wait_for_standbys(context, arguments, [&](const proto::Standby& standby) {
+          return !is_at_demotion(standby) || !standby.is_request_pending() ||
+                 std::chrono::steady_clock::now() > poll_deadline;
+        });
+      });
+}
+
 // Returns once a poll that has started since this call has found no newer snapshot of that name.
 Result<Standbys> wait_for_snapshot(const CommandContext& context, StandbyArguments arguments) {
   fmt::print(stderr, "waiting until the recovery point is '{}'\n", arguments.snapshot);
-  std::random_device random;
-  arguments.requester_id = std::uniform_int_distribution<uint64_t>(1)(random);
+  arguments.requester_id = draw_requester_id();
   arguments.is_wait_skipped = false;
   return wait_for_standbys(context, arguments, [&](const proto::Standby& standby) {
     // A promotion refuses a paused standby, and names the remedy.
@@ -250,14 +272,16 @@ Result<> run_demote(const CommandContext& context, const StandbyArguments& argum
 // Returns the standbys as they are before their promotion.
 Result<Standbys> prepare_promotion(const CommandContext& context,
                                    const StandbyArguments& arguments) {
+  if (arguments.snapshot.empty()) {
+    return wait_for_conflict_checks(context, arguments);
+  }
   return wait_for_standbys(context, arguments, [](const proto::Standby&) { return true; })
       .and_then([&](const Standbys& standbys) -> Result<Standbys> {
         const bool is_refused =
             arguments.is_wait_skipped && !std::ranges::all_of(standbys, [&](const auto& standby) {
               return has_cut_name(standby, arguments.snapshot);
             });
-        return arguments.snapshot.empty() || is_refused ? standbys
-                                                        : wait_for_snapshot(context, arguments);
+        return is_refused ? standbys : wait_for_snapshot(context, arguments);
       });
 }
 

@@ -200,10 +200,11 @@ Result<> check_source_exists(repository::ObjectStore& store, const proto::Standb
 
 Result<> run_standby_update(Attempt& attempt) {
   const proto::StandbyJob& job = attempt.get_job().standby();
-  const Result<std::vector<Candidates>> candidates =
-      list_candidates(attempt.store, job, *attempt.result.mutable_standby_report());
-  const Result<Cut> next_cut =
-      candidates.and_then([&](const auto& backups) { return select_next_cut(job, backups); });
+  const Result<Source> source =
+      read_source(attempt.store, job, *attempt.result.mutable_standby_report());
+  const Result<Cut> next_cut = source.and_then([&](const Source& found) {
+    return select_next_cut(job, found.candidates, found.published_identities);
+  });
   if (!next_cut) {
     return tl::unexpected(next_cut.error());
   }
@@ -219,7 +220,7 @@ Result<> run_standby_update(Attempt& attempt) {
         snapshot.group_volume_count, snapshot.name, cut.size());
   }
   return attempt.access_cluster([&](const backup::Environment& environment) {
-    return apply_cut(attempt, environment, *candidates, cut);
+    return apply_cut(attempt, environment, source->candidates, cut);
   });
 }
 

@@ -49,7 +49,7 @@ const BackupHeader* find_backup(const Candidates& backups, const std::string& id
 // True if a backup is related to a snapshot or backup of this site, or if the operator has named
 // it.
 bool is_related(const proto::StandbyJob& job, const std::vector<Candidates>& candidates,
-                const std::set<std::string>& own_identities, bool accepts_requested_name) {
+                const Identities& own_identities, bool accepts_requested_name) {
   for (int index = 0; index < job.volumes_size(); ++index) {
     for (const BackupHeader& header : candidates[index]) {
       if (find_snapshot(job.volumes(index), header.snapshot.identity) != nullptr ||
@@ -92,9 +92,33 @@ uint64_t get_baseline_epoch(const proto::Standby& standby, const Candidates& bac
   return lineage == lineages.end() ? 0 : lineage->highest_epoch();
 }
 
-// The backups of the first member that are known not to precede the standby's cut. Any other common
-// snapshot than the demotion's proves nothing: the stale backups of a failed site follow one too.
-Candidates list_successors(const proto::StandbyJob& job, Candidates backups) {
+// The source's lowest epoch that follows its import of the last snapshot that it has from this
+// site, if this site took that snapshot after its own takeover. An earlier common snapshot proves
+// nothing: the outdated backups of a former owner follow one too.
+std::optional<uint64_t> find_source_takeover(const proto::StandbyJob& job,
+                                             const Candidates& backups,
+                                             const Identities& published_identities) {
+  const auto is_since_takeover = [&](const std::string& identity) {
+    const LocalSnapshot* local = find_snapshot(job.volumes(0), identity);
+    return local != nullptr ? local->epoch() > job.takeover_epoch() && !local->is_after_cut()
+                            : published_identities.contains(identity);
+  };
+  std::optional<uint64_t> epoch;
+  for (const BackupHeader& header : backups) {
+    if (is_since_takeover(header.snapshot.identity)) {
+      epoch = std::max(epoch.value_or(0), header.snapshot.epoch + 1);
+    } else if (is_since_takeover(header.base_identity)) {
+      epoch = std::max(epoch.value_or(0), header.snapshot.epoch);
+    }
+  }
+  return epoch;
+}
+
+// The backups of the first member that are known not to precede the standby's cut. Only the
+// demotion's snapshot orders the two sites' contents. After another common snapshot, the source may
+// have been promoted for a test that has ended, so a backup must also follow the demotion.
+Candidates list_successors(const proto::StandbyJob& job, Candidates backups,
+                           uint64_t source_takeover_epoch) {
   const proto::Standby& standby = job.standby();
   const bool is_demoted = is_at_demotion(standby) && !backups.empty();
   const BackupHeader* demotion =
@@ -109,7 +133,7 @@ Candidates list_successors(const proto::StandbyJob& job, Candidates backups) {
   if (demotion != nullptr) {
     min_epoch = demotion->snapshot.epoch;
   } else if (uses_baseline) {
-    min_epoch = get_baseline_epoch(standby, backups) + 1;
+    min_epoch = std::max(get_baseline_epoch(standby, backups) + 1, source_takeover_epoch);
   }
   std::erase_if(backups, [&](const BackupHeader& header) {
     const LocalSnapshot* local = find_snapshot(job.volumes(0), header.snapshot.identity);
@@ -143,14 +167,16 @@ tl::unexpected<Error> make_incomplete_cut_error(const BackupHeader& header) {
                     header.snapshot.volume, header.snapshot.name);
 }
 
-// The newest backup of the first member that lacks it, or null.
-const BackupHeader* find_unimported_backup(const proto::StandbyJob& job,
-                                           const std::vector<Candidates>& candidates) {
+// The newest backup of the first member for which that backup's snapshot is not local, or fails
+// `matches`. Null if there is none.
+const BackupHeader* find_unmatched_backup(const proto::StandbyJob& job,
+                                          const std::vector<Candidates>& candidates, auto matches) {
   for (int index = 0; index < job.volumes_size(); ++index) {
-    if (const BackupHeader* newest = find_newest(candidates[index]);
-        newest != nullptr &&
-        find_snapshot(job.volumes(index), newest->snapshot.identity) == nullptr) {
-      return newest;
+    if (const BackupHeader* newest = find_newest(candidates[index])) {
+      const LocalSnapshot* local = find_snapshot(job.volumes(index), newest->snapshot.identity);
+      if (local == nullptr || !matches(*local)) {
+        return newest;
+      }
     }
   }
   return nullptr;
@@ -159,7 +185,7 @@ const BackupHeader* find_unimported_backup(const proto::StandbyJob& job,
 // For a standby without a next cut.
 Result<> check_nothing_is_ignored(const proto::StandbyJob& job,
                                   const std::vector<Candidates>& candidates,
-                                  const Candidates& successors) {
+                                  const Candidates& successors, bool may_be_former_owner) {
   const proto::Standby& standby = job.standby();
   if (standby.source_epoch() != 0) {
     // The members of a group share their epochs.
@@ -178,13 +204,18 @@ Result<> check_nothing_is_ignored(const proto::StandbyJob& job,
   if (const BackupHeader* newest = find_newest(successors)) {
     return make_incomplete_cut_error(*newest);
   }
-  if (const BackupHeader* newest = find_unimported_backup(job, candidates);
+  if (const BackupHeader* newest =
+          find_unmatched_backup(job, candidates, [](const LocalSnapshot&) { return true; });
       newest != nullptr && is_at_demotion(standby)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the source's backup '{0}@{1}' may be newer or older than the demoted "
-                      "contents, so the standby waits for the next backup; if it is newer, run "
-                      "`standby demote --from {1}` or `standby promote --at {1}`",
-                      newest->snapshot.volume, newest->snapshot.name);
+                      "contents, {2}; if it is newer, run `standby demote --from {1}` or `standby "
+                      "promote --at {1}`",
+                      newest->snapshot.volume, newest->snapshot.name,
+                      may_be_former_owner
+                          ? "and so may its next ones, until it backs up a snapshot that this site "
+                            "has taken since its promotion"
+                          : "so the standby waits for the next backup");
   }
   return {};
 }
@@ -198,14 +229,23 @@ Result<std::vector<Candidates>> select_source(const proto::StandbyJob& job, Sour
   const size_t cluster_count = clusters.size();
   // Only a cluster that has imported this volume's backups can have taken over from it.
   if (standby.source_cluster().empty() && is_at_demotion(standby) && listing.has_own_backups) {
-    const auto own_identities = listing.own_identities.value_or(std::set<std::string>());
     std::erase_if(clusters, [&](const auto& entry) {
-      return !is_related(job, entry.second, own_identities,
+      return !is_related(job, entry.second, listing.own_identities,
                          /*accepts_requested_name=*/cluster_count == 1);
     });
   }
   if (clusters.size() == 1) {
     return std::move(clusters.begin()->second);
+  }
+  if (cluster_count == 0 && is_at_demotion(standby) && !listing.omitted_clusters.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the repository has no complete backup of '{}' from {}, but cluster {} has "
+                      "started one, and may have taken over",
+                      standby.name(),
+                      standby.source_cluster().empty()
+                          ? "another cluster"
+                          : "--source-cluster " + standby.source_cluster(),
+                      fmt::join(listing.omitted_clusters, " and "));
   }
   if (cluster_count == 0) {
     return std::vector<Candidates>(job.volumes_size());
@@ -234,8 +274,8 @@ proto::Standby::Baseline make_baseline(const SourceListing& listing) {
   return baseline;
 }
 
-Result<Cut> select_next_cut(const proto::StandbyJob& job,
-                            const std::vector<Candidates>& candidates) {
+Result<Cut> select_next_cut(const proto::StandbyJob& job, const std::vector<Candidates>& candidates,
+                            const Identities& published_identities) {
   if (const std::string& name = job.requested_snapshot(); !name.empty()) {
     const BackupHeader* requested = find_newest(candidates.front(), [&](const auto& snapshot) {
       return snapshot.name == name && snapshot.epoch > job.standby().source_epoch();
@@ -248,7 +288,13 @@ Result<Cut> select_next_cut(const proto::StandbyJob& job,
       return Cut();
     }
   }
-  const Candidates successors = list_successors(job, candidates.front());
+  const std::optional<uint64_t> source_takeover_epoch =
+      find_source_takeover(job, candidates.front(), published_identities);
+  const bool may_be_former_owner = job.takeover_epoch() != 0 && !source_takeover_epoch;
+  const Candidates successors =
+      may_be_former_owner
+          ? Candidates()
+          : list_successors(job, candidates.front(), source_takeover_epoch.value_or(0));
   Cut best_cut;
   std::pair<bool, uint64_t> best_rank;
   for (const BackupHeader& first : successors) {
@@ -263,45 +309,14 @@ Result<Cut> select_next_cut(const proto::StandbyJob& job,
   if (!best_cut.empty()) {
     return best_cut;
   }
-  return check_nothing_is_ignored(job, candidates, successors).map([] { return Cut(); });
+  return check_nothing_is_ignored(job, candidates, successors, may_be_former_owner).map([] { return Cut(); });
 }
 
 std::string find_conflicting_snapshot(const proto::StandbyJob& job,
-                                      const std::vector<Candidates>& candidates,
-                                      const std::optional<std::set<std::string>>& own_identities) {
-  const BackupHeader* unimported = find_unimported_backup(job, candidates);
-  if (unimported == nullptr) {
-    return "";
-  }
-  // The source may have been promoted at any snapshot that this site has backed up, even if neither
-  // site has it any more.
-  const auto is_in_source = [&](const std::string& identity) {
-    return std::ranges::any_of(candidates, [&](const Candidates& backups) {
-      return find_backup(backups, identity) != nullptr;
-    });
-  };
-  if (!own_identities || !std::ranges::all_of(*own_identities, is_in_source)) {
-    return unimported->snapshot.name;
-  }
-  std::set<std::string> common_cuts;
-  for (int index = 0; index < job.volumes_size(); ++index) {
-    const LocalVolume& volume = job.volumes(index);
-    const BackupHeader* common = find_newest(candidates[index], [&](const auto& snapshot) {
-      return find_snapshot(volume, snapshot.identity) != nullptr;
-    });
-    if (common == nullptr || !find_snapshot(volume, common->snapshot.identity)->is_imported()) {
-      return unimported->snapshot.name;
-    }
-    // The source may have been promoted since such a demotion.
-    const auto is_later_demotion = [&](const auto& snapshot) {
-      return snapshot.epoch >= common->snapshot.epoch && is_demotion_snapshot(snapshot.name);
-    };
-    if (find_newest(candidates[index], is_later_demotion) != nullptr) {
-      return unimported->snapshot.name;
-    }
-    common_cuts.insert(common->snapshot.cut_identity);
-  }
-  return common_cuts.size() == 1 ? "" : unimported->snapshot.name;
+                                      const std::vector<Candidates>& candidates) {
+  const BackupHeader* conflict = find_unmatched_backup(
+      job, candidates, [](const LocalSnapshot& local) { return local.is_imported(); });
+  return conflict != nullptr ? conflict->snapshot.name : "";
 }
 
 std::string select_local_name(const proto::StandbyJob& job, const Cut& cut) {

@@ -19,12 +19,15 @@ using Candidates = std::vector<repository::BackupHeader>;
 // One backup for each member.
 using Cut = std::vector<repository::BackupHeader>;
 
+using Identities = std::set<std::string>;
+
 // What the repository has for a standby that follows no lineage yet.
 struct SourceListing {
   std::map<std::string, std::vector<Candidates>> clusters;  // The other clusters', by member.
   bool has_own_backups = false;
-  // Of the snapshots and bases of those. Unset if they have not been read.
-  std::optional<std::set<std::string>> own_identities;
+  Identities own_identities;  // Of the snapshots and bases of those.
+  // Other clusters with a lineage that has no backup, or that source_cluster excludes.
+  std::set<std::string> omitted_clusters;
 };
 
 // By member. Fails if the source is ambiguous, or may be unrelated to a demoted volume.
@@ -34,14 +37,15 @@ proto::Standby::Baseline make_baseline(const SourceListing& listing);
 // `candidates` has an element for each member. The result is empty if the standby is current, and
 // an error if the source has backups that may be newer, but that the standby cannot import.
 // The requested snapshot has precedence, and then a cut that is partly imported.
-Result<Cut> select_next_cut(const proto::StandbyJob& job,
-                            const std::vector<Candidates>& candidates);
+// `published_identities` are this site's backups of the first member above job.takeover_epoch().
+Result<Cut> select_next_cut(const proto::StandbyJob& job, const std::vector<Candidates>& candidates,
+                            const Identities& published_identities = {});
 
-// For a standby at its demotion: the source's newest snapshot, unless the standby has it, or this
-// site has taken over from the source, which cannot have taken over again. Otherwise empty.
+// For a standby at its demotion: the newest snapshot of a cluster that may have taken over. Empty
+// only if this site has imported that cluster's newest backup of each member. The cluster's backup
+// of a snapshot from this site is a conflict too, because it starts the history of a new owner.
 std::string find_conflicting_snapshot(const proto::StandbyJob& job,
-                                      const std::vector<Candidates>& candidates,
-                                      const std::optional<std::set<std::string>>& own_identities);
+                                      const std::vector<Candidates>& candidates);
 
 // The name under which every member imports `cut`.
 std::string select_local_name(const proto::StandbyJob& job, const Cut& cut);

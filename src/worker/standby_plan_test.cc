@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -16,8 +14,6 @@ using repository::BackupHeader;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-using Identities = std::set<std::string>;
 
 constexpr int64_t kUnixSeconds = 100;
 
@@ -125,28 +121,44 @@ TEST(StandbyPlanTest, DemotedVolumeIsCurrentIfItHasTheNewestBackup) {
   EXPECT_THAT(select_next_cut(make_demoted_job(), {{make_header(1, 1)}}).value(), IsEmpty());
 }
 
-TEST(StandbyPlanTest, UnimportedBackupConflictsUnlessEveryMemberHasTakenOverAtOneCut) {
+TEST(StandbyPlanTest, NewestBackupConflictsUnlessEveryMemberHasImportedIt) {
   proto::StandbyJob job = make_demoted_job(2);
-  const Candidates backups = {make_header(1, 1), make_header(2, 6)};
-  EXPECT_EQ(find_conflicting_snapshot(job, {backups, backups}, Identities()), "6");
+  const Candidates common = {make_header(1, 1)};
+  const Candidates newer = {make_header(1, 1), make_header(2, 6)};
+  EXPECT_EQ(find_conflicting_snapshot(job, {{}, {}}), "");
   for (proto::StandbyJob::LocalVolume& volume : *job.mutable_volumes()) {
+    EXPECT_EQ(find_conflicting_snapshot(job, {common, common}), "1");
     volume.mutable_snapshots(0)->set_is_imported(true);
   }
-  EXPECT_EQ(find_conflicting_snapshot(job, {backups, backups}, Identities()), "");
-  add_snapshot(*job.mutable_volumes(0), "6");
-  job.mutable_volumes(0)->mutable_snapshots(2)->set_is_imported(true);
-  EXPECT_EQ(find_conflicting_snapshot(job, {backups, backups}, Identities()), "6");
+  EXPECT_EQ(find_conflicting_snapshot(job, {common, common}), "");
+  EXPECT_EQ(find_conflicting_snapshot(job, {newer, newer}), "6");
+  EXPECT_EQ(find_conflicting_snapshot(job, {common, newer}), "6");
 }
 
-TEST(StandbyPlanTest, UnimportedBackupConflictsIfTheSourceMayHaveTakenOverAgain) {
+TEST(StandbyPlanTest, PromotedSiteFollowsOnlyASourceThatHasOneOfItsLaterSnapshots) {
   proto::StandbyJob job = make_demoted_job();
-  job.mutable_volumes(0)->mutable_snapshots(0)->set_is_imported(true);
-  Candidates backups = {make_header(1, 1), make_header(2, 6)};
-  EXPECT_EQ(find_conflicting_snapshot(job, {backups}, Identities{"1"}), "");
-  EXPECT_EQ(find_conflicting_snapshot(job, {backups}, Identities{"1", "own"}), "6");
-  EXPECT_EQ(find_conflicting_snapshot(job, {backups}, std::nullopt), "6");
-  backups[0].snapshot.name = "demoted-b";
-  EXPECT_EQ(find_conflicting_snapshot(job, {backups}, Identities{"1"}), "6");
+  set_baseline(job, {});
+  job.mutable_volumes(0)->mutable_snapshots(0)->set_epoch(3);
+  const Candidates backups = {make_header(1, 1), make_header(2, 6)};
+  job.set_takeover_epoch(2);
+  EXPECT_THAT(select_next_cut(job, {backups}).value(), ElementsAre(backups[1]));
+  job.set_takeover_epoch(3);
+  EXPECT_THAT(get_failure(select_next_cut(job, {backups})), HasSubstr("so may its next ones"));
+
+  // This site has deleted its snapshot, and the source has pruned its backup of that.
+  const Candidates increment = {make_header(3, 8, "7")};
+  EXPECT_THAT(get_failure(select_next_cut(job, {increment})), HasSubstr("--from 8"));
+  EXPECT_THAT(select_next_cut(job, {increment}, {"7"}).value(), ElementsAre(increment[0]));
+  EXPECT_THAT(get_failure(select_next_cut(job, {{make_header(3, 7), make_header(4, 6)}}, {"7"})),
+              HasSubstr("--from 7"));
+}
+
+TEST(StandbyPlanTest, DemotedVolumeWithoutASourceReportsTheOmittedClusters) {
+  proto::StandbyJob job = make_demoted_job();
+  job.mutable_standby()->set_source_cluster("c");
+  EXPECT_THAT(select_source(job, {}).value(), ElementsAre(IsEmpty()));
+  EXPECT_THAT(get_failure(select_source(job, {.omitted_clusters = {"b"}})),
+              HasSubstr("--source-cluster c, but cluster b"));
 }
 
 TEST(StandbyPlanTest, JobOfAnOldLeaderFollowsTheBackupsAfterTheTimeOfItsDemotion) {

@@ -2,10 +2,9 @@
 
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
-#include <optional>
-#include <set>
 #include <string>
 #include <utility>
 
@@ -62,28 +61,26 @@ Result<std::map<std::string, Lineage>> load_newest_lineages(repository::ObjectSt
       });
 }
 
-// An error is no reason to stop following the source.
-void add_own_identities(const Lineage& lineage, std::optional<std::set<std::string>>& identities) {
-  if (!identities) {
-    return;
+// Without them the standby only lacks evidence, so an error is no reason to stop following.
+void add_own_backups(const proto::StandbyJob& job, int member_index, const Lineage& lineage,
+                     SourceListing& listing, Identities& published_identities) {
+  // The epochs of a deleted volume of that name are unrelated.
+  const bool has_local_epochs =
+      member_index == 0 && get_volume_id(lineage.get_name()) == job.volumes(0).id();
+  for (const repository::BackupHeader& header :
+       read_headers(lineage, /*applied_job_number=*/0).value_or(Candidates())) {
+    listing.own_identities.insert({header.snapshot.identity, header.base_identity});
+    if (has_local_epochs && header.snapshot.epoch > job.takeover_epoch()) {
+      published_identities.insert(header.snapshot.identity);
+    }
   }
-  const Result<Candidates> backups = read_headers(lineage, /*applied_job_number=*/0);
-  if (!backups) {
-    identities.reset();
-    return;
-  }
-  for (const repository::BackupHeader& header : *backups) {
-    identities->insert({header.snapshot.identity, header.base_identity});
-  }
-  identities->erase("");
+  listing.own_identities.erase("");
 }
 
-Result<SourceListing> list_sources(repository::ObjectStore& store, const proto::StandbyJob& job) {
+Result<SourceListing> list_sources(repository::ObjectStore& store, const proto::StandbyJob& job,
+                                   Identities& published_identities) {
   const proto::Standby& standby = job.standby();
   SourceListing listing;
-  if (is_at_demotion(standby)) {
-    listing.own_identities.emplace();
-  }
   for (int index = 0; index < standby.members_size(); ++index) {
     const std::string& volume = standby.members(index).volume();
     const auto lineages = load_newest_lineages(store, volume);
@@ -93,17 +90,22 @@ Result<SourceListing> list_sources(repository::ObjectStore& store, const proto::
     for (const auto& [cluster, lineage] : *lineages) {
       if (cluster == job.own_cluster()) {
         listing.has_own_backups = true;
-        add_own_identities(lineage, listing.own_identities);
+        if (is_at_demotion(standby)) {
+          add_own_backups(job, index, lineage, listing, published_identities);
+        }
         continue;
       }
       if (!standby.source_cluster().empty() && cluster != standby.source_cluster()) {
+        listing.omitted_clusters.insert(cluster);
         continue;
       }
       Result<Candidates> backups = read_headers(lineage, /*applied_job_number=*/0);
       if (!backups) {
         return tl::unexpected(backups.error());
       }
-      if (!backups->empty() && backups->back().snapshot.volume == volume) {
+      if (backups->empty()) {
+        listing.omitted_clusters.insert(cluster);
+      } else if (backups->back().snapshot.volume == volume) {
         listing.clusters.try_emplace(cluster, standby.members_size()).first->second[index] =
             std::move(*backups);
       }
@@ -112,24 +114,61 @@ Result<SourceListing> list_sources(repository::ObjectStore& store, const proto::
   return listing;
 }
 
+Result<Source> read_first_source(repository::ObjectStore& store, const proto::StandbyJob& job,
+                                 proto::StandbyReport& report) {
+  const proto::Standby& standby = job.standby();
+  Identities published_identities;
+  const Result<SourceListing> listing = list_sources(store, job, published_identities);
+  if (listing && is_at_demotion(standby) && !standby.has_baseline()) {
+    *report.mutable_baseline() = make_baseline(*listing);
+  }
+  return listing.and_then([&](const SourceListing& found) { return select_source(job, found); })
+      .map([&](std::vector<Candidates> candidates) {
+        if (is_at_demotion(standby)) {
+          std::string conflict = find_conflicting_snapshot(job, candidates);
+          // A cluster that seems unrelated may have pruned the common snapshot.
+          for (const auto& [cluster, backups] : listing->clusters) {
+            conflict = conflict.empty() ? find_conflicting_snapshot(job, backups) : conflict;
+          }
+          report.set_conflicting_snapshot(conflict);
+        }
+        return Source{std::move(candidates), std::move(published_identities)};
+      });
+}
+
+// The candidates omit the backups that the standby has applied or skipped, so this reads them all.
+Result<bool> is_request_passed(repository::ObjectStore& store, const proto::StandbyJob& job,
+                               const Candidates& candidates) {
+  const proto::Standby& standby = job.standby();
+  const std::string& name = job.requested_snapshot();
+  const auto is_requested = [&](const auto& header) { return header.snapshot.name == name; };
+  const auto is_ahead = [&](const auto& header) {
+    return is_requested(header) && header.snapshot.epoch > standby.source_epoch();
+  };
+  if (name.empty() || has_cut_name(standby, name) || std::ranges::any_of(candidates, is_ahead)) {
+    return false;
+  }
+  return Lineage::load_lineage(store, split_backup_id(standby.members(0).backup_id()).first)
+      .and_then([](const Lineage& lineage) {
+        return read_headers(lineage, /*applied_job_number=*/0);
+      })
+      .map([&](const Candidates& backups) {
+        // The source may have backed it up since the candidates were listed.
+        return std::ranges::any_of(backups, is_requested) &&
+               std::ranges::none_of(backups, [&](const auto& header) {
+                 return is_ahead(header) &&
+                        header.id.number > split_backup_id(standby.members(0).backup_id()).second;
+               });
+      });
+}
+
 }  // namespace
 
-Result<std::vector<Candidates>> list_candidates(repository::ObjectStore& store,
-                                                const proto::StandbyJob& job,
-                                                proto::StandbyReport& report) {
+Result<Source> read_source(repository::ObjectStore& store, const proto::StandbyJob& job,
+                           proto::StandbyReport& report) {
   const proto::Standby& standby = job.standby();
   if (standby.members(0).backup_id().empty()) {
-    return list_sources(store, job).and_then([&](SourceListing listing) {
-      if (is_at_demotion(standby) && !standby.has_baseline()) {
-        *report.mutable_baseline() = make_baseline(listing);
-      }
-      const auto own_identities = listing.own_identities;
-      Result<std::vector<Candidates>> source = select_source(job, std::move(listing));
-      if (source && is_at_demotion(standby)) {
-        report.set_conflicting_snapshot(find_conflicting_snapshot(job, *source, own_identities));
-      }
-      return source;
-    });
+    return read_first_source(store, job, report);
   }
   std::vector<Candidates> candidates;
   for (const proto::Standby::Member& member : standby.members()) {
@@ -143,7 +182,10 @@ Result<std::vector<Candidates>> list_candidates(repository::ObjectStore& store,
     }
     candidates.push_back(std::move(*backups));
   }
-  return candidates;
+  return is_request_passed(store, job, candidates.front()).map([&](bool is_passed) {
+    report.set_is_request_passed(is_passed);
+    return Source{std::move(candidates)};
+  });
 }
 
 Result<> check_lineages_continue(repository::ObjectStore& store, const proto::Standby& standby) {

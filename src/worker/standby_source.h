@@ -8,11 +8,15 @@
 // These functions block.
 namespace steadydisk::worker {
 
-// By member. Until the standby has applied a backup, this selects the source's lineages. It fails
-// with kCorruption if the newest backup is damaged. `report` can get a baseline despite a failure.
-Result<std::vector<Candidates>> list_candidates(repository::ObjectStore& store,
-                                                const proto::StandbyJob& job,
-                                                proto::StandbyReport& report);
+struct Source {
+  std::vector<Candidates> candidates;  // By member.
+  Identities published_identities;     // As for select_next_cut().
+};
+
+// Until the standby has applied a backup, this selects the source's lineages. It fails with
+// kCorruption if the newest backup is damaged. `report` can get a baseline despite a failure.
+Result<Source> read_source(repository::ObjectStore& store, const proto::StandbyJob& job,
+                           proto::StandbyReport& report);
 
 // Fails if the source has backed up a newer volume under the name of a member.
 Result<> check_lineages_continue(repository::ObjectStore& store, const proto::Standby& standby);

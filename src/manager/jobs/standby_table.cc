@@ -2,9 +2,45 @@
 
 #include <algorithm>
 
+#include "catalog/revert_intent.h"
 #include "control/standby_rules.h"
 
 namespace steadydisk {
+
+uint64_t get_takeover_epoch(ClusterState& state, const proto::Standby& standby) {
+  uint64_t epoch = 0;
+  bool may_have_writes = false;
+  for (const proto::Standby::Member& member : standby.members()) {
+    const VolumeState* volume = state.find_volume(member.volume());
+    if (volume == nullptr) {
+      continue;
+    }
+    const proto::VolumeRecord& record = volume->record;
+    // A catalog restore can have lost an attachment.
+    may_have_writes |=
+        record.first_grant() != 0 || record.id() < state.get_cluster_record().next_id_after_merge();
+    // Release 0.3.0 and a restored catalog lack the field, but each promotion is a revert.
+    epoch = std::max({epoch, record.takeover_epoch(), get_latest_revert(record).snapshot_epoch()});
+    for (const auto& [name, snapshot] : volume->snapshots) {
+      if (!snapshot.imported_cut_identity().empty() &&
+          snapshot.epoch() <= member.demotion_epoch()) {
+        epoch = std::max(epoch, snapshot.epoch());
+      }
+    }
+  }
+  return may_have_writes ? epoch : 0;
+}
+
+Result<> check_no_conflict(const proto::Standby& standby) {
+  if (!is_at_demotion(standby) || standby.conflicting_snapshot().empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "another site has backed up snapshot '{1}' of '{0}', so it may have taken over "
+                    "and have newer contents; promote the standby with --at {1} to use that "
+                    "snapshot, or with --at {2} to keep the demoted contents",
+                    standby.name(), standby.conflicting_snapshot(), standby.members(0).snapshot());
+}
 
 void StandbyTable::load_records(const std::vector<proto::Standby>& records) {
   for (const proto::Standby& record : records) {
@@ -44,6 +80,10 @@ proto::Standby StandbyTable::describe_standby(const StandbyEntry& entry) const {
                                   standby.state() == proto::Standby::DEMOTING ||
                                   (needs_poll && standby.state() == proto::Standby::FOLLOWING &&
                                    entry.request.confirmed_number != entry.request.number)));
+  if (requested.empty() && is_at_demotion(standby) && !standby.is_paused() &&
+      standby.state() != proto::Standby::PROMOTING) {
+    standby.set_is_request_pending(entry.conflict_check != ConflictCheck::kFinished);
+  }
   for (proto::Standby::Member& member : *standby.mutable_members()) {
     if (const proto::SnapshotRecord* snapshot = find_cut_snapshot(member)) {
       member.set_snapshot_epoch(snapshot->epoch());
@@ -82,8 +122,13 @@ void StandbyTable::save_standby(const StandbyEntry& entry) const {
 }
 
 void StandbyTable::erase_standby(const StandbyEntry& entry) {
+  context_.state.get_writer().reserve_changes(entry.record.members().size() + 1);
   for (const proto::Standby::Member& member : entry.record.members()) {
     entries_by_volume_.erase(member.volume());
+    if (VolumeState* volume = context_.state.find_volume(member.volume())) {
+      volume->record.set_takeover_epoch(volume->record.snapshot_epoch());
+      context_.state.save_volume(*volume);
+    }
   }
   entries_by_group_.erase(entry.record.consistency_group());
   context_.state.get_writer().erase_record(entry.record);

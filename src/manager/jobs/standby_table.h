@@ -15,7 +15,11 @@ struct SnapshotRequest {
   Instant expiry_time;
   uint64_t number = 0;            // Rises with each new requester.
   uint64_t confirmed_number = 0;  // At the start of the last poll that has ended at the snapshot.
+  uint64_t passed_number = 0;  // At the start of the last poll that has found the cut past it.
 };
+
+// The progress of the poll that must start after a promotion's command, or after an election.
+enum class ConflictCheck : uint8_t { kRequested, kRunning, kFinished };
 
 struct StandbyEntry {
   proto::Standby record;
@@ -26,6 +30,7 @@ struct StandbyEntry {
   Instant next_step_time;
   // Until then, the latest poll counts as evidence that the demotion's contents are the newest.
   Instant conflict_check_expiry_time;
+  ConflictCheck conflict_check = ConflictCheck::kRequested;
   uint64_t job_id = 0;
   bool is_step_running = false;
   bool has_poll_succeeded = false;   // The latest.
@@ -33,6 +38,12 @@ struct StandbyEntry {
   bool has_revert_started = false;
   Lifetime lifetime;  // Of the running step.
 };
+
+// For a standby at its demotion, as in StandbyJob.
+uint64_t get_takeover_epoch(ClusterState& state, const proto::Standby& standby);
+
+// Fails, and names the operator's choices, if the other site may have taken over.
+Result<> check_no_conflict(const proto::Standby& standby);
 
 // The catalog's standbys. A member's name is reserved even while its volume does not exist.
 class StandbyTable {
@@ -53,6 +64,7 @@ class StandbyTable {
 
   void add_standby(const proto::Standby& record);
   void save_standby(const StandbyEntry& entry) const;
+  // The members' next snapshots follow a takeover by this site.
   void erase_standby(const StandbyEntry& entry);
 
   Result<> check_not_standby(const std::string& volume_name) const;

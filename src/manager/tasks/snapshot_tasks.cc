@@ -317,6 +317,9 @@ class CreateSnapshotsTask final : public AdminTask {
       peer->record.set_snapshot_epoch(epoch);
       if (import_grant_ != 0 && peer->record.id() == targets_.front().volume_id) {
         set_import_mark(state_, *peer, /*is_unfinished=*/false);
+        if (context_.jobs->standbys.find_by_volume(peer->record.name()) == nullptr) {
+          peer->record.set_takeover_epoch(epoch);
+        }
       }
       state_.request_snapshot_update(*peer);
     }

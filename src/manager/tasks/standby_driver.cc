@@ -54,6 +54,7 @@ proto::StandbyJob::LocalVolume describe_volume(const StandbyTable& table, const 
                                                const StandbyMember& member,
                                                const VolumeState& volume) {
   proto::StandbyJob::LocalVolume local;
+  local.set_id(volume.record.id());
   local.set_size_bytes(volume.record.size_bytes());
   local.set_has_unfinished_import(volume.record.has_import_state());
   local.set_import_identity(volume.record.import_state().identity());
@@ -70,6 +71,7 @@ proto::StandbyJob::LocalVolume describe_volume(const StandbyTable& table, const 
     proto::StandbyJob::LocalSnapshot& description = *local.add_snapshots();
     description.set_name(snapshot->name());
     description.set_identity(snapshot->identity());
+    description.set_epoch(snapshot->epoch());
     description.set_is_after_cut(snapshot->epoch() >
                                  (cut != nullptr ? cut->epoch() : member.demotion_epoch()));
     description.set_is_imported(!snapshot->imported_cut_identity().empty());
@@ -146,6 +148,10 @@ void StandbyDriver::start_update(StandbyEntry& entry) {
   description = table.describe_standby(entry);
   if (is_at_demotion(standby)) {
     description.set_cut_unix_seconds(kUnorderedCutUnixSeconds);
+    job.mutable_standby()->set_takeover_epoch(get_takeover_epoch(context_.state, standby));
+  }
+  if (entry.conflict_check == ConflictCheck::kRequested) {
+    entry.conflict_check = ConflictCheck::kRunning;
   }
   job.mutable_standby()->set_requested_snapshot(table.get_requested_snapshot(entry));
   job.mutable_standby()->set_ignores_partial_cut(entry.ignores_partial_cut);
@@ -192,15 +198,20 @@ void StandbyDriver::finish_update(StandbyEntry& entry, const proto::JobResult& r
       (is_at_demotion(entry.record) || request_number != 0)) {
     status = make_error(ErrorCode::kUnsupportedVersion, "{}", kOutdatedWorkerMessage);
   }
+  // The standby reports no recovery point that a promotion would refuse.
+  status = status.and_then([&] { return check_no_conflict(entry.record); });
   entry.has_poll_succeeded = status.has_value();
   entry.ignores_partial_cut = !status && (status.error().code == ErrorCode::kCorruption ||
                                           status.error().code == ErrorCode::kNoSpace);
   entry.request.confirmed_number = status ? request_number : 0;
+  entry.request.passed_number = report.is_request_passed() ? request_number : 0;
   finish_step(entry, status);
 
   const Instant now = context_.get_time();
+  const bool is_outdated = entry.conflict_check == ConflictCheck::kRequested;
+  entry.conflict_check = is_outdated ? ConflictCheck::kRequested : ConflictCheck::kFinished;
   entry.conflict_check_expiry_time =
-      report.has_conflicting_snapshot() && report.conflicting_snapshot().empty()
+      !is_outdated && report.has_conflicting_snapshot() && report.conflicting_snapshot().empty()
           ? now + get_poll_interval(entry.record) + kMaxPollDelay
           : Instant();
   // The error about an ignored backup must not delay the import of the next.
@@ -210,6 +221,9 @@ void StandbyDriver::finish_update(StandbyEntry& entry, const proto::JobResult& r
   }
   if (!table.get_requested_snapshot(entry).empty()) {
     entry.next_step_time = std::min(entry.next_step_time, now + kRequestedPollInterval);
+  }
+  if (is_outdated) {
+    entry.next_step_time = now;
   }
 }
 

@@ -210,12 +210,8 @@ bool has_begun_import(ClusterState& state, const proto::Standby& standby) {
 // A demotion's contents can be of any age, so only a recent poll can show that they are the newest.
 Result<> check_demotion_is_current(const JobContext& jobs, const StandbyEntry& entry) {
   const proto::Standby& record = entry.record;
-  if (!record.conflicting_snapshot().empty()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "standby '{0}' has not imported the source's snapshot '{1}', which may be "
-                      "newer than its contents; promote it with --at {1} to import that, or with "
-                      "--at {2} to keep them",
-                      record.name(), record.conflicting_snapshot(), record.members(0).snapshot());
+  if (Result<> conflict_check = check_no_conflict(record); !conflict_check) {
+    return conflict_check;
   }
   if (jobs.leader.get_time() < entry.conflict_check_expiry_time &&
       !has_begun_import(jobs.leader.state, record)) {
@@ -241,8 +237,7 @@ Result<> check_promotable(const JobContext& jobs, const StandbyEntry& entry,
         record.name(),
         is_at_demotion(record) ? record.members(0).snapshot() : record.source_snapshot(),
         expected_snapshot,
-        is_at_demotion(record) ? "; it now imports that snapshot if the source has backed it up"
-                               : "");
+        is_at_demotion(record) ? "; without --no-wait, the command imports that snapshot" : "");
   }
   if (record.is_paused()) {
     return make_error(ErrorCode::kFailedPrecondition, "standby '{}' was not promoted: {}",
@@ -352,8 +347,8 @@ void set_source_cluster(JobContext& jobs, StandbyEntry& entry, const std::string
   jobs.standbys.save_standby(entry);
 }
 
-// A demoted standby imports some snapshots only on request. `promote --at` sends just its
-// expectation with --no-wait, and in release 0.3.0.
+// A demoted standby imports some snapshots only on request. `promote --at` of release 0.3.0
+// sends just its expectation.
 const std::string& get_snapshot_to_import(const Change& change, const proto::Standby& standby) {
   return change.requested_snapshot().empty() && is_at_demotion(standby) &&
                  !has_cut_name(standby, change.expected_source_snapshot())
@@ -364,6 +359,11 @@ const std::string& get_snapshot_to_import(const Change& change, const proto::Sta
 Result<> request_snapshot(const AdminContext& context, const Change& change, StandbyEntry& entry) {
   const std::string& snapshot = get_snapshot_to_import(change, entry.record);
   if (snapshot.empty()) {
+    if (change.requester_id() != 0 && is_at_demotion(entry.record)) {
+      entry.conflict_check = ConflictCheck::kRequested;
+      entry.conflict_check_expiry_time = {};
+      entry.next_step_time = {};
+    }
     return {};
   }
   SnapshotRequest& request = entry.request;
@@ -382,7 +382,25 @@ Result<> request_snapshot(const AdminContext& context, const Change& change, Sta
     ++request.number;
     entry.next_step_time = {};
   }
+  if (request.passed_number == request.number && !has_cut_name(entry.record, snapshot)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "standby '{}' is at snapshot '{}', and has passed snapshot '{}'; promote it "
+                      "without --at, or use `backup restore` for the earlier contents",
+                      entry.record.name(), entry.record.source_snapshot(), snapshot);
+  }
   return {};
+}
+
+proto::Standby describe_for_reply(const StandbyTable& table, const Change& change,
+                                  const StandbyEntry& entry) {
+  proto::Standby standby = table.describe_standby(entry);
+  // `promote --at` of release 0.3.0 waits for this field, also when it calls a demotion off.
+  if (change.action() == Change::LIST && is_at_demotion(standby) &&
+      standby.state() != proto::Standby::DEMOTING &&
+      change.expected_source_snapshot() == standby.members(0).snapshot()) {
+    standby.set_source_snapshot(change.expected_source_snapshot());
+  }
+  return standby;
 }
 
 Result<> apply_change(const AdminContext& context, const Change& change) {
@@ -435,7 +453,7 @@ Result<> change_standbys(const AdminContext& context, const proto::AdminRequest&
               return requested;
             }
           }
-          *reply.add_standbys() = context.jobs->standbys.describe_standby(*entry);
+          *reply.add_standbys() = describe_for_reply(context.jobs->standbys, change, *entry);
         }
         return {};
       });
