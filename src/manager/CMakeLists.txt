@@ -7,4 +7,4 @@ add_subdirectory(jobs)
 add_subdirectory(repair)
 add_subdirectory(tasks)
 add_component(manager DEPENDS steadydisk_manager_repair steadydisk_manager_tasks steadydisk_restore
-                      TEST_DEPENDS steadydisk_admin steadydisk_simio)
+                      TEST_DEPENDS steadydisk_admin steadydisk_simio steadydisk_worker)

@@ -24,6 +24,7 @@ struct FakeGroups {
   bool is_rebuild_paused = false;
   bool is_commit_paused = false;
   bool is_spare_creation_ignored = false;
+  bool are_reverts_instant = false;  // Otherwise they never end.
 };
 
 struct FakeStore {
@@ -175,7 +176,7 @@ class FakeNode {
     const Membership& membership = groups_.states[report.group_id()].head.membership;
     const auto get_fields = [&] {
       return std::tuple(report.is_verified(), report.is_primary(), report.is_complete(),
-                        report.membership_version(), report.used_bytes());
+                        report.membership_version(), report.used_bytes(), report.revert_grant());
     };
     const auto previous_fields = get_fields();
     const bool is_voter = contains_member(membership.voters, report.member_id());
@@ -186,6 +187,11 @@ class FakeNode {
       report.set_membership_version(membership.get_version());
       report.set_is_complete(report.is_complete() ||
                              !(groups_.is_rebuild_paused || store_.is_fill_stalled));
+    }
+    if (const Fence& fence = groups_.states[report.group_id()].head.fence;
+        fence.revert_epoch && groups_.are_reverts_instant) {
+      report.set_revert_grant(fence.attachment.grant);
+      report.set_revert_cursor(kBlocksPerGroup);
     }
     report.set_used_bytes(report.is_complete() ? groups_.used_bytes[report.group_id()] : 0);
     return report.is_deleted() || get_fields() != previous_fields;

@@ -5,6 +5,7 @@
 
 #include "manager/jobs/lineage_tracking.h"
 #include "manager/manager_fixture.h"
+#include "manager/worker_fake.h"
 
 namespace steadydisk {
 namespace {
@@ -13,64 +14,6 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
-
-// Runs nothing: the test finishes its attempts.
-class FakeWorker {
- public:
-  FakeWorker(SimulatedWorld& world, const std::string& name, std::vector<std::string> addresses)
-      : process(world, name),
-        timer_(process.get_runtime().loop),
-        link_(process.get_runtime(), std::move(addresses),
-              {[this] { send_heartbeat(); },
-               [this](const proto::FromManager& message) {
-                 apply_update(message.worker_update());
-               }}) {}
-
-  void finish_attempt(uint64_t attempt_id, proto::JobResult result = {}) {
-    for (const proto::JobVolume& volume : jobs.at(attempt_id).volumes()) {
-      (*result.mutable_backup_job_numbers())[volume.lineage()] = volume.job_number();
-    }
-    results_[attempt_id] = result;
-    send_heartbeat();
-  }
-
-  SimulatedProcess process;
-  std::map<uint64_t, proto::Job> jobs;                   // By attempt id.
-  std::map<uint64_t, proto::JobAssignment> assignments;  // It keeps the released ones.
-  bool supports_prune_stages = true;
-
- private:
-  void apply_update(const proto::WorkerUpdate& update) {
-    for (const proto::JobAssignment& assignment : update.assignments()) {
-      EXPECT_TRUE(assignments.emplace(assignment.attempt_id(), assignment).second);
-      jobs[assignment.attempt_id()] = assignment.job();
-    }
-    for (const uint64_t id : update.released_attempt_ids()) {
-      jobs.erase(id);
-    }
-  }
-
-  void send_heartbeat() {
-    proto::ToManager message;
-    proto::WorkerHeartbeat& heartbeat = *message.mutable_worker_heartbeat();
-    heartbeat.set_name(process.get_name());
-    heartbeat.set_slot_count(2);
-    heartbeat.set_supports_prune_stages(supports_prune_stages);
-    for (const auto& [id, job] : jobs) {
-      proto::WorkerHeartbeat::Attempt& attempt = *heartbeat.add_attempts();
-      attempt.set_id(id);
-      if (results_.contains(id)) {
-        *attempt.mutable_result() = results_[id];
-      }
-    }
-    link_.send(message);
-    timer_.start(1s, [this] { send_heartbeat(); });
-  }
-
-  std::map<uint64_t, proto::JobResult> results_;
-  Timer timer_;
-  ManagerLink link_;
-};
 
 class JobTest : public ManagerTest {
  protected:
