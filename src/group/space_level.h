@@ -9,7 +9,7 @@ namespace steadydisk {
 // How much of a store is in use. docs/internals/store-format.md gives the thresholds.
 enum class SpaceLevel : uint8_t {
   kAvailable,
-  kFull,       // Primaries admit no new write. Rebuilds continue.
+  kFull,       // Primaries admit no client's write. Rebuilds continue.
   kCritical,   // Only the reserve is free. It is for log tails and repairs.
   kExhausted,  // So little metadata space is free that primaries admit no trim that needs any.
 };

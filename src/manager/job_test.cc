@@ -291,6 +291,27 @@ TEST_F(ImportJobTest, PromotionAtADemotionIsRefusedDuringTheFirstImport) {
               HasSubstr("--at demoted-"));
 }
 
+TEST_F(ImportJobTest, VolumeThatWasImportedAndAttachedHasATakeoverEpochWithoutThatSnapshot) {
+  const uint64_t grant = run_request(fmt::format("change_import {{ volume: 'v0' {} }}", kStream))
+                             .import_state()
+                             .grant();
+  const uint64_t epoch =
+      run_request(fmt::format("create_snapshots {{ names {{ volume: 'v0' snapshot: 's' }} "
+                              "import_grant: {} }}",
+                              grant))
+          .snapshots()
+          .at(0)
+          .epoch();
+  for (const char* request : {"attach_volumes { names: 'v0' gateway: 'gateway' }",
+                              "detach_volumes { names: 'v0' }",
+                              "delete_snapshots { names { volume: 'v0' snapshot: 's' } }"}) {
+    ASSERT_EQ(get_failure(request), "");
+  }
+  demote_volume();
+  EXPECT_GT(epoch, 0);
+  EXPECT_EQ(wait_for_attempt().second.standby().takeover_epoch(), epoch);
+}
+
 TEST_F(ImportJobTest, StandbyKeepsOnlyTheNewestSnapshotAfterItsCut) {
   demote_volume();
   const std::string prefix = wait_for_request_prefix();

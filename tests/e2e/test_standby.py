@@ -1,5 +1,6 @@
 """Standby volumes, which follow another cluster's backups."""
 
+import contextlib
 import os
 import random
 import re
@@ -14,6 +15,7 @@ from conftest import manage_cluster
 from support.catalog_backup import back_up_catalog, restore_catalog
 from support.cluster import (BINARY, MIB, RELEASE_0_3_BINARY, REPOSITORY, Cluster, assert_failure,
                              run_program, wait_until)
+from support.tls import TlsCluster
 
 BLOCK = 4096
 OFFSITE = ("--repository", "offsite")
@@ -320,19 +322,67 @@ def test_backup_of_all_volumes_omits_a_demoted_one(sites: Sites) -> None:
             for name in ("omitted", "included")] == [0, 1]
 
 
-def test_repeated_promotion_without_a_wait_imports_the_other_demotion(sites: Sites) -> None:
-    """The command of release 0.3.0 sends the same requests."""
+def run_old_promotion(config_path: Path, volume: str, snapshot: str, *options: str) -> int:
+    return int(run_program(RELEASE_0_3_BINARY, "--config", config_path, "standby", "promote", volume,
+                           "--at", snapshot, *options, check=False).returncode)
+
+
+def test_refused_promotion_imports_the_other_demotion_only_for_an_old_admin(sites: Sites) -> None:
     a, b = sites.a, sites.b
     a.create_attached_volume("looped", MIB)
     back_up_marker(a, "looped", "common", b"a")
     sites.create_standby("looped")
     promote_and_attach(b, "looped")
     b.run_command("backup", "create", "looped@common", *OFFSITE)
-    demote_volume(a, "looped")
+    own_snapshot = demote_volume(a, "looped")["snapshot"]
     snapshot = demote_volume(b, "looped")["snapshot"]
     b.run_command("backup", "create", f"looped@{snapshot}", *OFFSITE)
-    wait_until(lambda: a.run_command("standby", "promote", "looped", "--at", snapshot, "--no-wait",
-                                     check=False).returncode == 0, "the promotion is accepted")
+
+    secure = TlsCluster(contextlib.ExitStack(), a, is_running=True)
+    viewer_path = secure.write_client_config(secure.issue_credential("read-only", "viewer"))
+    assert run_old_promotion(viewer_path, "looped", snapshot, "--no-wait") != 0
+    assert_failure(a.run_command("standby", "promote", "looped", "--at", snapshot, "--no-wait",
+                                 check=False), "without --no-wait")
+    # It waits for a poll, which would serve a request of those commands.
+    assert_failure(a.run_command("standby", "promote", "looped", check=False), f"--at {snapshot}")
+    assert a.query_json("standby", "status", "looped")[0]["snapshot"] == own_snapshot
+
+    wait_until(lambda: run_old_promotion(a.config_path, "looped", snapshot, "--no-wait") == 0,
+               "the promotion is accepted")
+
+
+def test_demotion_is_called_off_with_an_old_command_or_after_a_new_poll(sites: Sites) -> None:
+    a, b = sites.a, sites.b
+    a.create_attached_volume("recalled", MIB)
+    back_up_marker(a, "recalled", "common", b"a")
+    sites.create_standby("recalled")
+    assert run_old_promotion(a.config_path, "recalled", demote_volume(a, "recalled")["snapshot"]) == 0
+    time.sleep(1)  # A demotion's name has whole seconds.
+    demote_volume(a, "recalled", "--max-lag", "1h")
+    a.run_command("standby", "promote", "recalled")
+
+    time.sleep(1)
+    demote_volume(a, "recalled", "--max-lag", "1h")  # Its next regular poll is a minute away.
+    promote_and_attach(b, "recalled")
+    b.run_command("backup", "create", "recalled@common", *OFFSITE)
+    assert_failure(a.run_command("standby", "promote", "recalled", check=False), "taken over")
+
+
+def test_site_follows_again_after_a_test_promotion(sites: Sites) -> None:
+    sites.a.create_attached_volume("tested", MIB)
+    back_up_marker(sites.a, "tested", "first", b"1")
+    sites.create_standby("tested")
+    promote_and_attach(sites.b, "tested")
+    sites.b.write_export("tested", b"t" * MIB)
+    back_up_marker(sites.a, "tested", "second", b"2")
+    assert "--from second" in demote_volume(sites.b, "tested", "--max-lag", "2s")["last_error"]
+    demote_volume(sites.b, "tested", "--from", "second")
+    back_up_marker(sites.a, "tested", "third", b"3")
+    sites.wait_for_snapshot("tested", "third")
+    assert_failure(sites.b.run_command("standby", "promote", "tested", "--at", "first", check=False),
+                   "has passed snapshot 'first'")
+    promote_and_attach(sites.b, "tested")
+    sites.b.assert_contents("tested", b"3" * MIB)
 
 
 def test_promotion_at_a_snapshot_fails_with_an_old_worker(

@@ -1,52 +1,14 @@
-"""Promotions of standbys that wait without end, or attach outdated contents."""
+"""A promotion of a standby that waits for space."""
 
 import os
-import subprocess
-import time
 
-import nbd
-import pytest
-
-from known_issues.backup_steps import (
-    GROUP, OFFSITE, add_directory_repository, create_backup, run_backup_command)
-from known_issues.expectations import expect_true, fails_always, fails_sometimes, poll_until
-from known_issues.steps import NEW_BLOCK, attach_volume
-from known_issues.test_standbys import NAMES, MakeCluster, corrupt_block, get_standby, start_sites
-from support.cluster import BINARY, MIB, Cluster, wait_until
+from known_issues.backup_steps import GROUP, OFFSITE, add_directory_repository, create_backup
+from known_issues.expectations import fails_sometimes
+from known_issues.standby_steps import NAMES, MakeCluster, expect_promotion, get_standby
+from known_issues.steps import attach_volume
+from support.cluster import MIB, wait_until
 
 MAX_LAG = ("--max-lag", "2s")
-
-
-def expect_promotion(site: Cluster) -> None:
-    site.run_command("standby", "promote", *GROUP, "--no-wait")
-    expect_true(poll_until(lambda: not site.query_json("standby", "status")),
-                "the promotion has not ended")
-
-
-@fails_sometimes
-def test_partly_imported_standby_is_promoted_on_full_nodes(make_cluster: MakeCluster) -> None:
-    source, target = start_sites(make_cluster)
-    source.run_command("volume", "create", *NAMES, "--size", MIB, *GROUP)
-    for name in NAMES:
-        source.write_export(attach_volume(source, name), os.urandom(MIB))
-    create_backup(source, *GROUP, "first")
-    target.run_command("standby", "create", *GROUP, *OFFSITE, *MAX_LAG)
-    target.kill_processes("worker-0")
-    for name in NAMES:
-        source.write_export(attach_volume(source, name), block := os.urandom(len(NEW_BLOCK)))
-    create_backup(source, *GROUP, "second")
-    corrupt_block(source, block)  # It holds the second volume back.
-    target.start_process("worker-0")
-    wait_until(lambda: "corrupt" in (get_standby(target)["last_error"] or ""),
-               "only the first volume has imported the second backup")
-    target.create_attached_volume("filler", 128 * MIB)
-    with target.open_export("filler") as handle, pytest.raises(nbd.Error):
-        for offset in range(0, 128 * MIB, MIB):
-            handle.pwrite(os.urandom(MIB), offset)
-    wait_until(lambda: any("full" in cause for cause in target.get_status()["causes"]),
-               "the manager knows that the nodes are full")
-
-    expect_promotion(target)
 
 
 @fails_sometimes
@@ -70,96 +32,3 @@ def test_standby_is_promoted_after_a_partial_cut_with_trims(make_cluster: MakeCl
                "the second volume's import lacks space")
 
     expect_promotion(target)
-
-
-@fails_always
-def test_promotion_at_a_passed_snapshot_ends(make_cluster: MakeCluster) -> None:
-    source, target = start_sites(make_cluster)
-    source.create_attached_volume("db", MIB)
-    for snapshot in ("first", "second"):
-        create_backup(source, f"db@{snapshot}")
-    target.run_command("standby", "create", "db", *OFFSITE, *MAX_LAG)
-
-    with subprocess.Popen([BINARY, "--config", target.config_path, "standby", "promote", "db",
-                           "--at", "first"]) as promotion:
-        has_ended = poll_until(lambda: promotion.poll() is not None)
-        promotion.kill()
-    expect_true(has_ended, "the command waits for a snapshot that the standby never imports")
-
-
-@fails_sometimes
-def test_promotion_after_a_test_promotion_has_the_newest_backup(make_cluster: MakeCluster) -> None:
-    first, second = start_sites(make_cluster)
-    first.create_attached_volume("db", MIB)
-    create_backup(first, "db@seed")
-    second.run_command("standby", "create", "db", *OFFSITE)
-    second.run_command("standby", "promote", "db")
-    first.write_export("db", NEW_BLOCK)
-    create_backup(first, "db@newer")
-    second.run_command("standby", "demote", "db", *OFFSITE)
-    wait_until(lambda: get_standby(second)["last_error"], "the standby reports the newer backup")
-    result = second.run_command("standby", "promote", "db", check=False)
-
-    expect_true(result.returncode != 0 or
-                second.read_export(attach_volume(second, "db")).startswith(NEW_BLOCK),
-                "the promoted volume lacks a write that the first site has backed up")
-
-
-def take_over_volume(site: Cluster) -> None:
-    """Promotes "db", backs the common snapshot up as the manual prescribes, and writes."""
-    snapshot = site.query_json("standby", "promote", "db")[0]["snapshot"]
-    run_backup_command(site, "create", f"db@{snapshot}")
-    site.write_export(attach_volume(site, "db"), os.urandom(len(NEW_BLOCK)))
-    site.run_command("volume", "detach", "db", "--force")
-
-
-def start_failed_over_sites(make_cluster: MakeCluster) -> list[Cluster]:
-    first, second = start_sites(make_cluster)
-    first.run_command("volume", "create", "db", "--size", MIB)
-    create_backup(first, "db@seed")
-    second.run_command("standby", "create", "db", *OFFSITE)
-    take_over_volume(second)
-    return [first, second]
-
-
-def expect_refused_promotion(site: Cluster) -> None:
-    """Repeats `promote`, which is refused in any case until the standby's first poll."""
-    is_promoted = poll_until(
-        lambda: site.run_command("standby", "promote", "db", check=False).returncode == 0)
-    expect_true(not is_promoted, "promote without --at has kept the contents before the takeover")
-
-
-@fails_sometimes
-def test_promotion_is_refused_after_a_backup_of_the_common_snapshot(
-        make_cluster: MakeCluster) -> None:
-    first, _ = start_failed_over_sites(make_cluster)
-    first.run_command("standby", "demote", "db", *OFFSITE)
-
-    expect_refused_promotion(first)
-
-
-@fails_sometimes
-def test_promotion_is_refused_with_an_unknown_source_cluster(make_cluster: MakeCluster) -> None:
-    first, second = start_failed_over_sites(make_cluster)
-    create_backup(second, "db@newer")
-    first.run_command("standby", "demote", "db", *OFFSITE, "--source-cluster", "0123abcd",
-                      check=False)
-
-    expect_refused_promotion(first)
-
-
-@fails_sometimes
-def test_promotion_is_refused_after_a_second_takeover_with_a_common_backup(
-        make_cluster: MakeCluster) -> None:
-    first, second = start_failed_over_sites(make_cluster)
-    first.run_command("standby", "demote", "db", *OFFSITE)
-    time.sleep(1.1)  # A standby imports only snapshots of a later second.
-    create_backup(second, "db@common")
-    wait_until(lambda: get_standby(first)["snapshot"] == "common", "the first site has imported it")
-    take_over_volume(first)
-    create_backup(first, "db@newest")
-    time.sleep(1.1)  # The demotion is later, so the standby does not import db@newest.
-    second.run_command("snapshot", "delete", "db@common", "--force")
-    second.run_command("standby", "demote", "db", *OFFSITE)
-
-    expect_refused_promotion(second)

@@ -3,37 +3,15 @@
 import os
 import shutil
 import time
-from typing import Any, Callable
 
-from known_issues.backup_steps import (
-    GROUP, OFFSITE, add_directory_repository, create_backup, run_backup_command)
-from known_issues.expectations import expect_true, fails_always, fails_sometimes, poll_until
-from known_issues.steps import BLOCK_BYTES, NEW_BLOCK, attach_volume
+from known_issues.backup_steps import GROUP, OFFSITE, create_backup, run_backup_command
+from known_issues.expectations import expect_true, fails_always
+from known_issues.standby_steps import NAMES, MakeCluster, corrupt_block, get_standby, start_sites
+from known_issues.steps import BLOCK_BYTES, attach_volume
 from support.catalog_backup import back_up_catalog
-from support.cluster import MIB, Cluster, wait_until
+from support.cluster import MIB, wait_until
 
-MakeCluster = Callable[[str], Cluster]
-NAMES = ("db-data", "db-log")
 MAX_LAG = ("--max-lag", "10s")
-
-
-def start_sites(make_cluster: MakeCluster, capacity: str = "64MiB",
-                **options: bool) -> list[Cluster]:
-    sites = [make_cluster("first"), make_cluster("second")]
-    for site in sites:
-        site.start_cluster(nodes=3, capacity=capacity, **options)
-        add_directory_repository(site, site.directory.parent / "offsite")
-    return sites
-
-
-def get_standby(site: Cluster) -> Any:
-    return site.query_json("standby", "status")[0]
-
-
-def corrupt_block(site: Cluster, block: bytes) -> None:
-    pack, = (path for path in site.directory.parent.glob("offsite/lineages/*/*.pack")
-             if block in path.read_bytes())
-    pack.write_bytes(pack.read_bytes().replace(block, b"damage" + block[6:]))
 
 
 @fails_always
@@ -83,19 +61,15 @@ def test_resumed_standby_reports_only_a_recovery_point_that_exists(
     expect_true(result.returncode == 0 or snapshot is None, f"{snapshot=}, but {result.stderr}")
 
 
-@fails_sometimes
-def test_demoted_site_ignores_outdated_backups_of_the_former_site(
-        make_cluster: MakeCluster) -> None:
-    first, second = start_sites(make_cluster)
-    first.create_attached_volume("db", MIB)
-    create_backup(first, "db@seed")
-    second.run_command("standby", "create", "db", *OFFSITE, *MAX_LAG)
-    second.run_command("standby", "promote", "db")
-    second.write_export(attach_volume(second, "db"), NEW_BLOCK)
-    second.run_command("volume", "detach", "db", "--force")
-    second.run_command("standby", "demote", "db", *OFFSITE, *MAX_LAG)
-    time.sleep(3)  # The standby polls the repository for the first time.
-    create_backup(first, "db@outdated")
+@fails_always
+def test_demoted_volume_follows_a_source_with_another_key(make_cluster: MakeCluster) -> None:
+    first, second = start_sites(make_cluster, tls=True, is_encrypted=True)
+    for source, target in ((first, second), (second, first)):
+        shutil.copytree(source.directory / "keys", target.directory / "keys", dirs_exist_ok=True)
+        source.run_command("volume", "create", "db", "--size", MIB)
+    first.run_command("standby", "demote", "db", *OFFSITE, *MAX_LAG)
+    create_backup(second, "db@next")
+    wait_until(lambda: (standby := get_standby(first))["snapshot"] == "next" or
+               "different keys" in (standby["last_error"] or ""), "the import has been tried")
 
-    expect_true(not poll_until(lambda: get_standby(second)["snapshot"] == "outdated"),
-                "the standby has replaced its write with contents from before the failover")
+    expect_true(get_standby(first)["snapshot"] == "next", "the standby cannot follow")

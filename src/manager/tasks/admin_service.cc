@@ -147,6 +147,10 @@ Result<> AdminService::admit_request(ConnectionId id, proto::AdminRequest& reque
   }
   const PeerIdentity caller =
       peer != nullptr ? identify_caller(*peer, request) : PeerIdentity{PeerRole::kAdmin};
+  // The expectation in a read-only listing of release 0.3.0 can start an import.
+  if (request.has_change_standbys() && caller.role != PeerRole::kAdmin) {
+    request.mutable_change_standbys()->clear_expected_source_snapshot();
+  }
   const std::string tenant = caller.role == PeerRole::kProvisioner ? caller.name : "";
   if (!tenant.empty()) {
     if (std::ranges::count(operations_, tenant, &Operation::tenant) >= kMaxOperationsPerTenant) {

@@ -36,6 +36,14 @@ bool is_update_pending(const ReplicaLog& log, const SnapshotUpdate& update) {
   return false;
 }
 
+// Such a write frees as many slots as it takes, and its volume is unusable until the revert ends.
+bool is_replacing_revert_write(const MemberContext& context, const Mutation& mutation) {
+  return mutation.kind == Mutation::Kind::kWrite && context.log.get_head().is_reverting() &&
+         !context.stored.is_trim_retaining(mutation.blocks) &&
+         context.stored.list_allocated_blocks(mutation.blocks, context.log.get_applied_index())
+             .contains_all({{mutation.blocks.first, mutation.blocks.get_end()}});
+}
+
 }  // namespace
 
 Primary::Primary(MemberContext& context, Term term, Duration election_duration)
@@ -207,7 +215,8 @@ std::optional<Reason> Primary::append_mutation(Mutation&& mutation) {
     count_rare_path<"replication.uncommitted_limit_reached">();
     return busy_reason;
   }
-  if (!(is_mutation_admissible(mutation, level) || is_shrinking_trim(context_, mutation)) ||
+  if (!(is_mutation_admissible(mutation, level) || is_shrinking_trim(context_, mutation) ||
+        (level < SpaceLevel::kCritical && is_replacing_revert_write(context_, mutation))) ||
       !append_operation(std::move(mutation))) {
     count_rare_path<"replication.write_refused_for_space">();
     return context_.node.get_time() < context_.node.space_wait_deadline ? busy_reason

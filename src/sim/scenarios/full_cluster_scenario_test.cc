@@ -235,6 +235,28 @@ TEST_F(FullClusterOperationTest, StalledRevertFinishesOnceSpaceIsFreed) {
   EXPECT_TRUE(verify_volume());
 }
 
+TEST_F(FullClusterOperationTest, RevertThatOnlyReplacesUnsharedDataFinishesOnFullNodes) {
+  fill_all_but_one_mebibyte();
+  volume.reset();
+  ASSERT_EQ(get_failure("detach_volumes { names: 'v' }"), "");
+  for (const auto& node : cluster.get_nodes()) {
+    node->get_disk().get_options().extra_read_delay = 2s;
+  }
+  // The live volume shares this snapshot's blocks, so the deletion frees nothing.
+  ASSERT_EQ(get_failure("delete_snapshots" + kNew), "");
+  ASSERT_EQ(get_failure("revert_volumes" + kOld), "");
+  fill_cluster();
+  ASSERT_THAT(get_volume("v").copy().stall_cause(), HasSubstr("full"));
+  for (const auto& node : cluster.get_nodes()) {
+    node->get_disk().get_options().extra_read_delay = {};
+  }
+  world.run_for(10s);
+  ASSERT_EQ(get_failure("attach_volumes { names: 'v' gateway: 'gateway0' }"), "");
+  volume = open_export("v");
+  acknowledged_seeds.fill(1);
+  EXPECT_TRUE(verify_volume());
+}
+
 TEST_F(FullClusterOperationTest, DeletingAStalledCloneReleasesItsOrigin) {
   // The filler takes the space that was free at the clone's admission.
   for (const auto& node : cluster.get_nodes()) {
