@@ -11,4 +11,4 @@
 A refused `standby promote --at --no-wait` also starts the import of that snapshot, which a loop over the command needs. Its error now
 says so.
 
-**Cost.** The failed members from before a lineage's first prune stay until a keep count passes them.
+The first two rules were still too wide, and [have been replaced](bug-backup-records-infer-from-absence.md).

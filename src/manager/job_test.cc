@@ -38,6 +38,7 @@ class FakeWorker {
   std::map<uint64_t, proto::Job> jobs;                   // By attempt id.
   std::map<uint64_t, proto::JobAssignment> assignments;  // It keeps the released ones.
   bool supports_prune_stages = true;
+  std::map<uint64_t, Instant> blocking_times;  // By attempt id. It keeps the released ones.
 
  private:
   void apply_update(const proto::WorkerUpdate& update) {
@@ -59,9 +60,16 @@ class FakeWorker {
     for (const auto& [id, job] : jobs) {
       proto::WorkerHeartbeat::Attempt& attempt = *heartbeat.add_attempts();
       attempt.set_id(id);
+      if (blocking_times.contains(id)) {
+        attempt.set_blocked_seconds((process.get_runtime().loop.get_time() - blocking_times[id]) /
+                                    1s);
+      }
       if (results_.contains(id)) {
         *attempt.mutable_result() = results_[id];
       }
+    }
+    for (const auto& [id, time] : blocking_times) {
+      ++(*heartbeat.mutable_blocked_thread_counts())[assignments.at(id).job().repository()];
     }
     link_.send(message);
     timer_.start(1s, [this] { send_heartbeat(); });
@@ -91,6 +99,9 @@ class JobTest : public ManagerTest {
         .job_listing()
         .batch()
         .id();
+  }
+  proto::BackupStatus get_backup_status() {
+    return run_request("get_status { with_backups: true }").status().backups();
   }
   proto::JobBatch get_batch(uint64_t id) {
     return run_request(fmt::format("list_jobs {{ batch_id: {} }}", id)).job_listing().batch();
@@ -573,6 +584,20 @@ TEST(LineageTrackingTest, EndsWithACatalogRestoreOrABackupOfAnOlderRelease) {
   EXPECT_FALSE(is_tracking_current(lineage, {}));
 }
 
+TEST(LineageTrackingTest, FailureIsRecordedUntilASuccessAPruneOrAnUntrackedPeriod) {
+  proto::LineageRecord lineage;
+  for (const uint64_t number : {3, 4}) {
+    record_failed_backup(lineage, number);
+  }
+  record_backup(lineage, 3);
+  EXPECT_THAT(make_lineage_state(lineage, 0).failed_job_numbers(), ElementsAre(4));
+  record_prune(lineage, 5, {});
+  EXPECT_THAT(lineage.failed_job_numbers(), IsEmpty());
+  record_failed_backup(lineage, 6);
+  restart_tracking(lineage, 0);
+  EXPECT_THAT(lineage.failed_job_numbers(), IsEmpty());
+}
+
 TEST_F(JobTest, PruneWaitsForAWorkerThatSupportsItsStages) {
   worker_.supports_prune_stages = false;
   complete_backup("a");
@@ -588,6 +613,48 @@ TEST_F(JobTest, PruneWaitsForAWorkerThatSupportsItsStages) {
   FakeWorker other(world_, "other", addresses_);
   world_.run_for(2s);
   EXPECT_THAT(other.jobs, SizeIs(1));
+}
+
+TEST_F(JobTest, BlockedAttemptsTakeOnlyTheSlotsOfTheirRepository) {
+  start_request("change_repositories { add { name: 'other' url: 'file:///other' } }");
+  worker_.finish_attempt(wait_for_attempt().first);
+  ASSERT_FALSE(wait_for_reply().has_failure());
+  start_backups("snapshots { snapshot: 'a' }");
+  world_.run_for(1s);
+  ASSERT_THAT(worker_.jobs, SizeIs(2));
+  for (const auto& [id, job] : worker_.jobs) {
+    worker_.blocking_times[id] = worker_.process.get_runtime().loop.get_time();
+  }
+  run_request("start_jobs { repository: 'other' verifications { selections { volume: 'v0' } } }");
+  world_.run_for(10s);
+  ASSERT_THAT(worker_.jobs, SizeIs(3));
+  EXPECT_EQ(worker_.jobs.rbegin()->second.repository(), "other");
+  worker_.finish_attempt(worker_.jobs.rbegin()->first);
+  EXPECT_EQ(get_backup_status().failing_job_count(), 0);
+
+  world_.run_for(30s);
+  EXPECT_EQ(get_backup_status().failing_job_count(), 2);
+  EXPECT_THAT(get_backup_status().last_error(), HasSubstr("has not answered"));
+  world_.run_for(10min);
+  EXPECT_THAT(worker_.jobs, IsEmpty());
+  FakeWorker other(world_, "other", addresses_);
+  world_.run_for(2s);
+  EXPECT_THAT(other.jobs, SizeIs(2));
+}
+
+TEST_F(JobTest, RestoresContinueTheirBatchAfterAFailover) {
+  constexpr int kRestoreCount = 2000;
+  std::string restores;
+  for (int index = 0; index < kRestoreCount; ++index) {
+    restores += fmt::format(
+        "restores {{ target: 't{}' job {{ source {{ volume: 'v0' snapshot: 'a' }} }} }}", index);
+  }
+  start_request("start_jobs { repository: 'r' restores {" + restores + "} }");
+  ASSERT_TRUE(world_.run_until([&] { return !worker_.jobs.empty(); }, 1min));
+  restart_manager();
+  const proto::JobBatch batch = wait_for_reply().job_listing().batch();
+  EXPECT_EQ(batch.job_count(), kRestoreCount);
+  EXPECT_EQ(get_backup_status().unfinished_job_count(), kRestoreCount);
 }
 
 TEST_F(JobTest, JobsLeaveAWorkerThatCannotAccessTheRepository) {

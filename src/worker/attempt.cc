@@ -45,6 +45,19 @@ bool is_emptied(const Attempt& attempt) {
   });
 }
 
+// The manager keeps the records of the lineages that remain.
+Result<> report_erasure(Attempt& attempt) {
+  return repository::Lineage::load_lineages(attempt.store, "").map([&](const auto& lineages) {
+    attempt.result.set_has_created_marker(true);
+    for (const repository::Lineage& lineage : lineages) {
+      if (!lineage.get_objects().empty()) {
+        (*attempt.result.mutable_lowest_job_numbers())[lineage.get_name()] =
+            lineage.get_objects().begin()->second.name.job.number;
+      }
+    }
+  });
+}
+
 Result<> run_kind(Attempt& attempt) {
   switch (attempt.get_job().kind_case()) {
     case proto::Job::kBackup:
@@ -76,8 +89,8 @@ Result<> run_kind(Attempt& attempt) {
                                    attempt.assignment.repository().lock_seconds() == 0
                                        ? 0
                                        : attempt.start_unix_seconds + kMarkerLockSeconds)
-          .map([&](bool was_missing) {
-            attempt.result.set_has_created_marker(was_missing || is_emptied(attempt));
+          .and_then([&](bool was_missing) {
+            return was_missing || is_emptied(attempt) ? report_erasure(attempt) : Result<>();
           });
     case proto::Job::KIND_NOT_SET:
       break;

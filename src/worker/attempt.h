@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "control/jobs.pb.h"
 #include "repository/objects/object_store.h"
+#include "worker/timed_store.h"
 
 namespace steadydisk::backup {
 struct Environment;
@@ -21,6 +22,7 @@ namespace steadydisk::worker {
 struct AttemptProgress {
   std::atomic<double> done_fraction = 0;
   std::atomic<bool> is_cancelled = false;
+  CallTimer repository_timer;
 };
 
 using ClusterAction = absl::FunctionRef<Result<>(const backup::Environment&)>;

@@ -145,6 +145,15 @@ TEST_F(AttemptTest, InitializationTakesNeitherAShortListingNorOneLostObjectForAn
   EXPECT_TRUE(run_attempt().has_created_marker());
 }
 
+TEST_F(AttemptTest, InitializationAfterALostMarkerReportsTheRemainingLineages) {
+  std::erase_if(store_.objects,
+                [](const auto& object) { return !object.first.starts_with("lineages/"); });
+  assignment_.mutable_job()->mutable_initialize();
+  const proto::JobResult result = run_attempt();
+  EXPECT_TRUE(result.has_created_marker());
+  EXPECT_EQ(result.lowest_job_numbers().at(lineage_), 1);
+}
+
 TEST_F(AttemptTest, VerificationSkipsNoBackupThatItsListingsOmit) {
   ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {}, 0));
   for (int complete_count = 0; complete_count < 3; ++complete_count) {
@@ -207,7 +216,7 @@ TEST_F(AttemptTest, PruneFailsIfOneNameMatchesNoBackup) {
 }
 
 TEST_F(AttemptTest, SchedulePrunesOnlyTheMembersOfItsFailedGroupBackups) {
-  // 9 has failed. 4 precedes the last prune, 6 has succeeded, 7 is manual and 8 has a commit.
+  // 8 and 9 have failed, but 8 has a commit. 6 has succeeded, and 4 and 7 have no record.
   for (const uint32_t number : {4, 6, 7, 8, 9}) {
     auto request = repository::make_request({lineage_, number}, 0, 2);
     request.header.snapshot.cut_identity = "cut";
@@ -218,6 +227,8 @@ TEST_F(AttemptTest, SchedulePrunesOnlyTheMembersOfItsFailedGroupBackups) {
   }
   get_state().set_prune_job_number(5);
   get_state().add_backup_job_numbers(6);
+  get_state().add_failed_job_numbers(8);
+  get_state().add_failed_job_numbers(9);
   ASSERT_TRUE(repository::commit_group(store_, {"8", {{lineage_, 8}}}));
   store_.is_unlisted = [](const std::string& key) { return key == "groups/8"; };
   assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
@@ -226,9 +237,8 @@ TEST_F(AttemptTest, SchedulePrunesOnlyTheMembersOfItsFailedGroupBackups) {
   ASSERT_TRUE(result.has_prune_selection());
   EXPECT_THAT(result.prune_selection().lineages().at(lineage_).numbers(), ElementsAre(9));
 
-  // Without the period's start, a member may belong to a backup that the catalog has not recorded.
-  get_state().clear_prune_job_number();
-  get_state().clear_first_tracked_job_number();
+  // A member may belong to a backup that the catalog has not recorded.
+  get_state().clear_failed_job_numbers();
   EXPECT_FALSE(run_attempt().has_prune_selection());
 }
 

@@ -160,9 +160,16 @@ Result<> run_backup(Attempt& attempt) {
         report_unusable_bases(attempt, index + 1);
       }
     }
-    return result && volume_count > 1 && !commit.members.empty()
-               ? repository::commit_group(attempt.store, commit)
-               : result;
+    if (!result || volume_count <= 1 || commit.members.empty()) {
+      return result;
+    }
+    // This attempt has written or checked each object, so a missing one is probably only unlisted.
+    return repository::commit_group(attempt.store, commit).map_error([](Error error) {
+      if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruption) {
+        error.code = ErrorCode::kUnavailable;
+      }
+      return error;
+    });
   });
 }
 

@@ -91,20 +91,15 @@ Result<> check_names_match(const proto::PruneJob& prune, const BackupListing& li
   return {};
 }
 
-// Selects the members that the failed attempts of the schedule's group backups have written since
-// the last prune. The catalog expects each backup of that period that has succeeded.
+// Selects the members that the failed attempts of the schedule's group backups have written. Only
+// the catalog's record shows a failure: a backup that has succeeded can lose its commit.
 Result<> add_failed_members(const Attempt& attempt, const proto::JobVolume& volume,
                             const BackupListing& listing, std::set<uint64_t>& numbers) {
   const proto::LineageState& state = attempt.get_lineage_state(volume.lineage());
-  const ExpectedJobs expected = get_expected_jobs(attempt, volume);
-  const std::string& schedule = attempt.get_job().schedule();
-  // Zero if the period's start is unknown, as at the first prune after an upgrade.
-  const uint64_t first_number = std::max(expected.prune_number, state.first_tracked_job_number());
   for (const repository::UnusableBackup& backup : listing.unusable_backups) {
     const uint64_t number = backup.id.number;
-    if (schedule.empty() || first_number == 0 || !backup.header || !is_uncommitted(backup) ||
-        backup.header->snapshot.schedule != schedule || number < first_number ||
-        std::ranges::count(expected.backup_numbers, number) > 0 ||
+    if (!backup.header || !is_uncommitted(backup) ||
+        std::ranges::count(state.failed_job_numbers(), number) == 0 ||
         !repository::check_not_locked(*backup.header, attempt.start_unix_seconds)) {
       continue;
     }

@@ -13,6 +13,8 @@
 namespace steadydisk::worker {
 namespace {
 
+constexpr std::chrono::seconds kMinBlockedDuration = 5s;
+
 proto::JobResult run_attempt(const WorkerOptions& options, const proto::JobAssignment& assignment,
                              AttemptProgress& progress, AttemptThread& thread) {
   const auto access_cluster = [&](ClusterAction action) {
@@ -21,9 +23,12 @@ proto::JobResult run_attempt(const WorkerOptions& options, const proto::JobAssig
   proto::JobResult result;
   result.set_is_repository_inaccessible(true);  // Unless the store opens.
   const Result<> status =
-      open_store(assignment.repository(), options.credentials_directory)
+      progress.repository_timer
+          .time_call(
+              [&] { return open_store(assignment.repository(), options.credentials_directory); })
           .and_then([&](const std::unique_ptr<repository::ObjectStore>& store) {
-            Attempt attempt{assignment, *store, progress, access_cluster,
+            TimedStore timed_store(*store, progress.repository_timer);
+            Attempt attempt{assignment, timed_store, progress, access_cluster,
                             static_cast<uint64_t>(absl::ToUnixSeconds(absl::Now()))};
             Result<> outcome = run_job(attempt);
             result = std::move(attempt.result);
@@ -120,18 +125,24 @@ void Worker::send_heartbeat() {
   heartbeat.set_supports_prune_stages(true);
   uint64_t cancelled_count = 0;
   for (const auto& [id, entry] : attempts_) {
+    const std::chrono::seconds call_duration = entry.progress.repository_timer.get_call_duration();
+    const bool is_blocked = call_duration >= kMinBlockedDuration;
+    if (is_blocked) {
+      ++(*heartbeat.mutable_blocked_thread_counts())[entry.assignment.job().repository()];
+    }
     if (entry.progress.is_cancelled) {
-      ++cancelled_count;
+      cancelled_count += is_blocked ? 0 : 1;
       continue;
     }
     proto::WorkerHeartbeat::Attempt& attempt = *heartbeat.add_attempts();
     attempt.set_id(id);
     attempt.set_done_fraction(entry.progress.done_fraction);
+    attempt.set_blocked_seconds(is_blocked ? call_duration.count() : 0);
     if (entry.result) {
       *attempt.mutable_result() = *entry.result;
     }
   }
-  // A cancelled attempt keeps its slot while its thread is blocked.
+  // A cancelled attempt keeps its slot until its thread ends, or counts as blocked.
   heartbeat.set_slot_count(options_.job_count - std::min(options_.job_count, cancelled_count));
   link_.send(message);
 }

@@ -71,3 +71,12 @@ def delete_volumes(cluster: Cluster, *names: str) -> None:
         for snapshot in cluster.query_json("snapshot", "list", name):
             cluster.run_command("snapshot", "delete", f"{name}@{snapshot['name']}")
     cluster.run_command("volume", "delete", *names)
+
+
+def start_with_repository(cluster: ProcessCluster, **options: object) -> Path:
+    start_backup_cluster(cluster, **options)
+    return add_directory_repository(cluster, cluster.directory / "repository")
+
+
+def wait_for_jobs(cluster: ProcessCluster) -> None:
+    wait_until(lambda: not list_jobs(cluster), "every backup job has ended")

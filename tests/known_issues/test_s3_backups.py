@@ -121,7 +121,6 @@ def test_restore_of_all_volumes_notices_short_listings(cluster: ProcessCluster) 
                 f"the restore has succeeded with only {list_volume_names(cluster)}")
 
 
-@fails_sometimes
 def test_group_backup_retries_a_short_listing(cluster: ProcessCluster) -> None:
     manifest_keys: list[str] = []
     empty_prefixes: list[str] = []

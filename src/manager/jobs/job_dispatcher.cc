@@ -15,6 +15,12 @@ constexpr Duration kReconnectTimeout = 3 * kWorkerHeartbeatInterval;
 constexpr Duration kStepInterval = 100ms;
 constexpr Duration kUnsupportedJobDelay = 1s;
 constexpr Duration kAvoidanceDuration = 1min;
+// A call to the repository counts as failing after the first, and ends its attempt after the
+// second.
+constexpr Duration kBlockedCallAlarmDuration = 30s;
+constexpr Duration kBlockedCallTimeout = 10min;
+// Long enough that the jobs of a hung repository do not fill each step.
+constexpr Duration kBlockedJobDelay = 10s;
 // Bounds a step's work while the jobs wait for particular workers.
 constexpr size_t kMaxSkippedJobCount = 256;
 
@@ -34,19 +40,31 @@ void JobDispatcher::handle_heartbeat(ConnectionId id, const proto::WorkerHeartbe
   worker.slot_count = heartbeat.slot_count();
   worker.heartbeat_time = now;
   worker.supports_prune_stages = heartbeat.supports_prune_stages();
+  worker.blocked_thread_counts = {heartbeat.blocked_thread_counts().begin(),
+                                  heartbeat.blocked_thread_counts().end()};
   proto::FromManager reply;
   for (const proto::WorkerHeartbeat::Attempt& attempt : heartbeat.attempts()) {
     JobEntry* entry = context_.queue.find_attempt(attempt.id());
     const bool is_current = entry != nullptr && entry->record.worker() == heartbeat.name();
-    if (is_current && !attempt.has_result()) {
-      entry->connection_id = id;
-      entry->expiry_time = now + kAttemptTimeout;
-      entry->done_fraction = attempt.done_fraction();
-      continue;
-    }
     if (is_current) {
-      finish_attempt(context_, *entry,
-                     record_access(worker, entry->record.job(), attempt.result()));
+      entry->blocked_duration = std::chrono::seconds(attempt.blocked_seconds());
+      entry->wait_reason =
+          entry->blocked_duration < kBlockedCallAlarmDuration
+              ? ""
+              : fmt::format("repository '{}' has not answered worker '{}' for {} s",
+                            entry->record.job().repository(), worker.name,
+                            attempt.blocked_seconds());
+      proto::JobResult result = attempt.result();
+      if (entry->blocked_duration >= kBlockedCallTimeout) {
+        set_job_error(result, {ErrorCode::kUnavailable, entry->wait_reason});
+        result.set_is_repository_inaccessible(true);
+      } else if (!attempt.has_result()) {
+        entry->connection_id = id;
+        entry->expiry_time = now + kAttemptTimeout;
+        entry->done_fraction = attempt.done_fraction();
+        continue;
+      }
+      finish_attempt(context_, *entry, record_access(worker, entry->record.job(), result));
     }
     reply.mutable_worker_update()->add_released_attempt_ids(attempt.id());
   }
@@ -91,7 +109,8 @@ void JobDispatcher::run_step() {
     worker.job_count = worker.query_count = 0;
   }
   for (const auto& [attempt_id, entry] : context_.queue.get_attempts()) {
-    if (const auto worker = workers_.find(entry->connection_id); worker != workers_.end()) {
+    if (const auto worker = workers_.find(entry->connection_id);
+        worker != workers_.end() && entry->blocked_duration == 0s) {
       ++(is_query(entry->record.job()) ? worker->second.query_count : worker->second.job_count);
     }
   }
@@ -152,41 +171,55 @@ bool JobDispatcher::is_silent(const Worker& worker) const {
   return context_.leader.get_time() - worker.heartbeat_time > kReconnectTimeout;
 }
 
+size_t JobDispatcher::count_free_slots(const Worker& worker, bool is_query,
+                                       const std::string& repository) const {
+  const auto blocked = worker.blocked_thread_counts.find(repository);
+  const size_t blocked_count = blocked == worker.blocked_thread_counts.end() ? 0 : blocked->second;
+  const size_t limit = is_query ? std::min(kQuerySlotCount, worker.slot_count) : worker.slot_count;
+  // Slow uploads in all other slots must not keep a query waiting.
+  const size_t used_count =
+      is_query ? worker.query_count + blocked_count - std::min(blocked_count, worker.slot_count)
+               : worker.job_count + blocked_count;
+  return is_silent(worker) ? 0 : limit - std::min(limit, used_count);
+}
+
 void JobDispatcher::dispatch_jobs(bool selects_queries) {
-  const auto count_free_slots = [&](const auto& item) -> size_t {
-    const Worker& worker = item.second;
-    const size_t limit =
-        selects_queries ? std::min(kQuerySlotCount, worker.slot_count) : worker.slot_count;
-    const size_t used_count = selects_queries ? worker.query_count : worker.job_count;
-    return is_silent(worker) ? 0 : limit - std::min(limit, used_count);
+  const auto has_free_slot = [&](const auto& item) {
+    return count_free_slots(item.second, selects_queries, /*repository=*/"") > 0;
   };
   std::vector<JobEntry*> skipped_entries;
   while (skipped_entries.size() < kMaxSkippedJobCount &&
          context_.leader.state.get_writer().get_backlog() < CatalogWriter::kMaxRoutineBacklog) {
-    JobEntry* entry = std::ranges::any_of(workers_, count_free_slots)
+    JobEntry* entry = std::ranges::any_of(workers_, has_free_slot)
                           ? context_.queue.take_ready_job(selects_queries)
                           : nullptr;
     if (entry == nullptr) {
       break;
     }
+    const proto::Job& job = entry->record.job();
     const auto rank_worker = [&](const auto& item) {
-      const proto::Job& job = entry->record.job();
       return std::tuple(find_missing_support(item.second, job).empty(), !is_silent(item.second),
                         item.second.slot_count > 0 && !is_avoided(item.second, job),
-                        count_free_slots(item));
+                        count_free_slots(item.second, selects_queries, job.repository()));
     };
     auto& selected = *std::ranges::max_element(workers_, {}, rank_worker);
     entry->wait_reason = find_missing_support(selected.second, entry->record.job());
     if (!entry->wait_reason.empty()) {
       context_.queue.defer_job(*entry, kUnsupportedJobDelay);
-    } else if (count_free_slots(selected) == 0) {
+    } else if (count_free_slots(selected.second, selects_queries, job.repository()) == 0) {
       skipped_entries.push_back(entry);
     } else if (assign_job(*entry, selected.first, selected.second)) {
       ++(selects_queries ? selected.second.query_count : selected.second.job_count);
     }
   }
+  // A delay reorders the jobs, so only a step that has reached its bound has one.
+  const bool has_blocked_worker = std::ranges::any_of(
+      workers_, [](const auto& item) { return !item.second.blocked_thread_counts.empty(); });
   for (JobEntry* entry : skipped_entries) {
-    context_.queue.defer_job(*entry, 0s);
+    context_.queue.defer_job(*entry,
+                             has_blocked_worker && skipped_entries.size() == kMaxSkippedJobCount
+                                 ? kBlockedJobDelay
+                                 : 0s);
   }
 }
 

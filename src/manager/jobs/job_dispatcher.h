@@ -12,6 +12,8 @@ namespace steadydisk {
 //
 // An attempt outlives connections and leaders, so a failover repeats no transfer. Its timeout
 // affects only latency: the repository's protocol fences an attempt that continues after it.
+//
+// An attempt that is blocked in its repository takes a slot only from that repository's jobs.
 class JobDispatcher {
  public:
   explicit JobDispatcher(JobContext& context)
@@ -33,7 +35,8 @@ class JobDispatcher {
     bool supports_prune_stages = false;
     // By repository that it could not access: until when the other workers are preferred.
     std::map<std::string, Instant> avoidance_end_times;
-    // Recounted for each dispatch.
+    std::map<std::string, size_t> blocked_thread_counts;  // By repository.
+    // Recounted for each dispatch, without the blocked attempts.
     size_t job_count = 0;
     size_t query_count = 0;
   };
@@ -41,6 +44,8 @@ class JobDispatcher {
   // Why `worker` cannot run `job`, or empty.
   static std::string find_missing_support(const Worker& worker, const proto::Job& job);
 
+  // An empty `repository` has no blocked attempt.
+  size_t count_free_slots(const Worker& worker, bool is_query, const std::string& repository) const;
   bool is_silent(const Worker& worker) const;
   bool is_avoided(const Worker& worker, const proto::Job& job) const;
   // Makes the error transient if it may concern only `worker`.

@@ -53,7 +53,8 @@ void JobQueue::load_records(const CatalogContents& contents, Instant attempt_exp
   }
 }
 
-uint64_t JobQueue::add_batch(const std::string& kind, const std::string& repository) {
+uint64_t JobQueue::add_batch(const std::string& kind, const std::string& repository,
+                             uint64_t request_id) {
   for (auto oldest = batches_.begin(); oldest != batches_.end();) {
     const proto::JobBatch& batch = oldest->second;
     if (batches_.size() < kMaxBatchCount &&
@@ -71,6 +72,7 @@ uint64_t JobQueue::add_batch(const std::string& kind, const std::string& reposit
   const uint64_t id = context_.state.allocate_id();
   proto::JobBatch& batch = batches_[id];
   batch.set_id(id);
+  batch.set_opening_request_id(request_id);
   batch.set_kind(kind);
   batch.set_repository(repository);
   batch.set_created_unix_seconds(context_.get_unix_seconds());
@@ -81,6 +83,7 @@ uint64_t JobQueue::add_batch(const std::string& kind, const std::string& reposit
 void JobQueue::seal_batch(uint64_t batch_id, uint64_t request_id) {
   proto::JobBatch& batch = batches_.at(batch_id);
   batch.set_request_id(request_id);
+  batch.clear_opening_request_id();
   batch_ids_by_request_[request_id] = batch_id;
   context_.state.get_writer().put_record(batch);
 }
@@ -93,6 +96,12 @@ const proto::JobBatch* JobQueue::find_batch(uint64_t batch_id) const {
 const proto::JobBatch* JobQueue::find_sealed_batch(uint64_t request_id) const {
   const auto id = batch_ids_by_request_.find(request_id);
   return request_id == 0 || id == batch_ids_by_request_.end() ? nullptr : find_batch(id->second);
+}
+
+const proto::JobBatch* JobQueue::find_unsealed_batch(uint64_t request_id) const {
+  const auto batch = std::ranges::find_if(
+      batches_, [&](const auto& item) { return item.second.opening_request_id() == request_id; });
+  return request_id == 0 || batch == batches_.end() ? nullptr : &batch->second;
 }
 
 uint64_t JobQueue::allocate_id(const proto::Job& job) {
@@ -229,6 +238,8 @@ void JobQueue::end_attempt(JobEntry& entry) {
   entry.record.clear_attempt_id();
   entry.record.clear_worker();
   entry.done_fraction = 0;
+  entry.blocked_duration = 0s;
+  entry.wait_reason.clear();
 }
 
 void JobQueue::retry_job(JobEntry& entry, const std::string& error, Duration delay) {

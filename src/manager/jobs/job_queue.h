@@ -19,8 +19,9 @@ struct JobEntry {
   ConnectionId connection_id = 0;
   Instant expiry_time;
   double done_fraction = 0;
+  Duration blocked_duration = 0s;  // As in WorkerHeartbeat.
   // These are shown in place of an error.
-  std::string wait_reason;  // Why no connected worker can run it.
+  std::string wait_reason;  // Why no connected worker can run it, or its attempt is blocked.
   std::string warning;
 };
 
@@ -33,11 +34,12 @@ class JobQueue {
   void load_records(const CatalogContents& contents, Instant attempt_expiry_time);
 
   // Also erases the oldest finished batches.
-  uint64_t add_batch(const std::string& kind, const std::string& repository);
+  uint64_t add_batch(const std::string& kind, const std::string& repository, uint64_t request_id);
   // Call after the batch's last job has been added.
   void seal_batch(uint64_t batch_id, uint64_t request_id);
   const proto::JobBatch* find_batch(uint64_t batch_id) const;
   const proto::JobBatch* find_sealed_batch(uint64_t request_id) const;
+  const proto::JobBatch* find_unsealed_batch(uint64_t request_id) const;
 
   // For a job or an attempt. Only a durable job's costs a change of the catalog.
   uint64_t allocate_id(const proto::Job& job);

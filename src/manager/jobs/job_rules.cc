@@ -184,6 +184,11 @@ void update_lineage(JobContext& context, const proto::Job& job, const proto::Job
     return;
   }
   proto::LineageRecord lineage = *current;
+  if (result.error_code() != 0 && job.has_backup() && !job.schedule().empty() &&
+      job.volumes_size() > 1) {
+    record_failed_backup(lineage, volume.job_number());
+    context.repositories.save_lineage(lineage);
+  }
   if (const auto highest = result.highest_job_numbers().find(volume.lineage());
       highest != result.highest_job_numbers().end() && highest->second >= volume.job_number()) {
     lineage.set_job_number_offset(std::min(highest->second, kMaxJobNumberOffset));
@@ -363,10 +368,9 @@ void prepare_initialization(const JobContext& context, const proto::Job& job,
   if (!repository) {
     return;
   }
-  // The directory of a lineage without backups may have been removed on purpose.
   for (const auto& [volume_id, lineage] : std::views::reverse((*repository)->lineages)) {
-    if (assignment.lineages_size() < kMaxSampledLineageCount && !lineage.is_empty() &&
-        (lineage.prune_job_number() != 0 || !lineage.backup_job_numbers().empty())) {
+    if (assignment.lineages_size() < kMaxSampledLineageCount &&
+        get_oldest_expected_job(lineage) != 0) {
       (*assignment.mutable_lineages())[lineage.name()] =
           make_lineage_state(lineage, context.leader.get_unix_seconds());
     }

@@ -39,12 +39,19 @@ bool is_tracking_current(const proto::LineageRecord& lineage, const proto::Clust
 void restart_tracking(proto::LineageRecord& lineage, int64_t unix_seconds) {
   lineage.clear_first_tracked_attempt_id();
   lineage.clear_is_empty();
+  lineage.clear_failed_job_numbers();
   lineage.set_tracking_start_unix_seconds(unix_seconds);
   record_backup(lineage, lineage.newest_backup().job_number());
 }
 
 void record_backup(proto::LineageRecord& lineage, uint64_t job_number) {
   insert_number(*lineage.mutable_backup_job_numbers(), job_number);
+  erase_numbers(*lineage.mutable_failed_job_numbers(),
+                [&](uint64_t number) { return number == job_number; });
+}
+
+void record_failed_backup(proto::LineageRecord& lineage, uint64_t job_number) {
+  insert_number(*lineage.mutable_failed_job_numbers(), job_number);
 }
 
 void record_corrupt_backup(proto::LineageRecord& lineage, uint64_t job_number) {
@@ -53,14 +60,22 @@ void record_corrupt_backup(proto::LineageRecord& lineage, uint64_t job_number) {
 
 void record_prune(proto::LineageRecord& lineage, uint64_t job_number,
                   const proto::JobResult::PrunedLineage& pruned) {
-  lineage.set_prune_job_number(job_number);
+  // A tombstone without a gap names no backup, so the lineage's directory may then be removed.
+  lineage.set_prune_job_number(pruned.is_empty() ? 0 : job_number);
   lineage.set_is_empty(pruned.is_empty());
+  lineage.clear_failed_job_numbers();
   erase_numbers(*lineage.mutable_backup_job_numbers(), [&](uint64_t number) {
-    return number >= pruned.first_job_number() && number < job_number;
+    return (pruned.is_empty() || number >= pruned.first_job_number()) && number < job_number;
   });
   erase_numbers(*lineage.mutable_corrupt_job_numbers(), [&](uint64_t number) {
     return std::ranges::count(pruned.pruned_corrupt_job_numbers(), number) > 0;
   });
+}
+
+uint64_t get_oldest_expected_job(const proto::LineageRecord& lineage) {
+  return lineage.prune_job_number() != 0 || lineage.backup_job_numbers().empty()
+             ? lineage.prune_job_number()
+             : lineage.backup_job_numbers(0);
 }
 
 proto::LineageState make_lineage_state(const proto::LineageRecord& lineage, int64_t unix_seconds) {
@@ -68,6 +83,7 @@ proto::LineageState make_lineage_state(const proto::LineageRecord& lineage, int6
   *state.mutable_backup_job_numbers() = lineage.backup_job_numbers();
   state.set_prune_job_number(lineage.prune_job_number());
   *state.mutable_corrupt_job_numbers() = lineage.corrupt_job_numbers();
+  *state.mutable_failed_job_numbers() = lineage.failed_job_numbers();
   if (lineage.first_tracked_attempt_id() != 0 &&
       unix_seconds < lineage.tracking_start_unix_seconds() + kListingCacheSeconds) {
     // The previous id is no backup's. So the tombstone starts with it, and shows all its gaps.

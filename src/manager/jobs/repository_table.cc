@@ -140,8 +140,14 @@ void RepositoryTable::save_lineage(const proto::LineageRecord& lineage) {
   context_.state.get_writer().put_record(saved);
 }
 
-void RepositoryTable::forget_expected_objects(const std::string& repository) {
+void RepositoryTable::forget_erased_lineages(const std::string& repository,
+                                             const proto::JobResult& result) {
   for (auto& [volume_id, lineage] : entries_.at(repository).lineages) {
+    if (const auto lowest = result.lowest_job_numbers().find(lineage.name());
+        lowest != result.lowest_job_numbers().end() &&
+        lowest->second <= get_oldest_expected_job(lineage)) {
+      continue;
+    }
     lineage.clear_prune_job_number();
     lineage.clear_backup_job_numbers();
     lineage.clear_newest_backup();

@@ -27,8 +27,8 @@ class RepositoryTable {
   // The repository must exist in these five.
   void remove_repository(const std::string& name);
   void resume_pruning(const std::string& name);
-  // For a location that has been emptied.
-  void forget_expected_objects(const std::string& repository);
+  // Resets the lineages that the location has lost, as an initialization's `result` shows.
+  void forget_erased_lineages(const std::string& repository, const proto::JobResult& result);
   // Does nothing if the lineage exists.
   void add_lineage(const std::string& repository, const proto::VolumeRecord& volume);
   void save_lineage(const proto::LineageRecord& lineage);

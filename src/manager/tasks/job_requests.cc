@@ -68,7 +68,7 @@ class QueryTask final : public AdminTask {
     }
     return table.add_repository(job_.initialize().repository()).map([&] {
       if (result_->has_created_marker()) {
-        table.forget_expected_objects(job_.repository());
+        table.forget_erased_lineages(job_.repository(), *result_);
       }
     });
   }
@@ -104,8 +104,8 @@ struct Submission {
   size_t submitted_count = 0;
 };
 
-// Adds the next few jobs. After a failover the request starts a new batch, whose jobs find the work
-// of the first batch done.
+// Adds the next few jobs. After a failover, a request for restores continues its batch. Any other
+// starts a new one, whose jobs find the work of the first batch done.
 class SubmitTask final : public AdminTask {
  public:
   SubmitTask(const AdminContext& context, const std::string& repository,
@@ -119,8 +119,8 @@ class SubmitTask final : public AdminTask {
         (batch_id != 0 && queue.find_batch(batch_id) == nullptr)) {
       return fail_as_deleted();
     }
-    if (submitted_count == 0 && jobs.front().schedule().empty()) {
-      batch_id = queue.add_batch(get_job_kind(jobs.front()), get_subject());
+    if (batch_id == 0 && submitted_count == 0 && jobs.front().schedule().empty()) {
+      batch_id = queue.add_batch(get_job_kind(jobs.front()), get_subject(), request_id);
     }
     const size_t end = std::min(jobs.size(), submitted_count + kJobsPerTask);
     for (size_t index = submitted_count; index < end; ++index) {
@@ -228,8 +228,19 @@ Result<AdminTasks> plan_repository_change(const AdminContext& context,
 
 Result<AdminTasks> plan_job_start(const AdminContext& context, const proto::AdminRequest& request,
                                   proto::AdminReply& reply) {
-  const proto::StartJobs& start = request.start_jobs();
-  const JobQueue& queue = context.jobs->queue;
+  proto::StartJobs start = request.start_jobs();
+  JobQueue& queue = context.jobs->queue;
+  uint64_t batch_id = 0;
+  // The jobs of an interrupted request may have created their targets, which a new batch refuses.
+  if (const proto::JobBatch* batch = queue.find_unsealed_batch(request.request_id());
+      batch != nullptr && start.has_restores()) {
+    batch_id = batch->id();
+    auto& restores = *start.mutable_restores()->mutable_restores();
+    restores.DeleteSubrange(0, std::min(restores.size(), static_cast<int>(batch->job_count())));
+    if (restores.empty()) {
+      queue.seal_batch(batch_id, request.request_id());
+    }
+  }
   if (const proto::JobBatch* batch = queue.find_sealed_batch(request.request_id())) {
     *reply.mutable_job_listing()->mutable_batch() = *batch;
     return AdminTasks();
@@ -246,8 +257,8 @@ Result<AdminTasks> plan_job_start(const AdminContext& context, const proto::Admi
                             "{} jobs are unfinished, and {} more would exceed the limit of {}",
                             queue.get_jobs().size(), jobs.size(), kMaxJobCount);
         }
-        const auto submission =
-            std::make_shared<Submission>(Submission{std::move(jobs), request.request_id()});
+        const auto submission = std::make_shared<Submission>(
+            Submission{std::move(jobs), request.request_id(), batch_id});
         AdminTasks tasks;
         while (tasks.size() * kJobsPerTask < submission->jobs.size()) {
           tasks.push_back(std::make_unique<SubmitTask>(context, start.repository(), submission));

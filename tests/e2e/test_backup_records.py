@@ -1,0 +1,97 @@
+"""The catalog's records of backups after `repository add` or a rollback."""
+
+import shutil
+import time
+
+from known_issues.backup_steps import (
+    GROUP, OFFSITE, add_directory_repository, create_backup, create_database, run_backup_command,
+    start_backup_cluster, wait_for_jobs, wait_for_workers)
+from known_issues.expectations import expect_success, expect_true, poll_until
+from known_issues.steps import create_volumes
+from support.cluster import BINARY, MIB, RELEASE_0_3_BINARY, wait_until
+from support.process_cluster import ProcessCluster, make_clock_environment
+
+DAY_SECONDS = 24 * 3600
+
+
+def restart_backup_daemons(cluster: ProcessCluster, binary: str, clock_offset_days: int) -> None:
+    cluster.kill_processes("manager-0", "worker-0")
+    cluster.environments["manager-0"] = make_clock_environment(clock_offset_days * DAY_SECONDS)
+    for name in ("manager-0", "worker-0"):
+        cluster.binaries[name] = binary
+        cluster.start_process(name)
+    cluster.wait_until_joined()
+    wait_for_workers(cluster)
+
+
+def test_prune_after_a_rollback_keeps_a_backup_whose_commit_is_missing(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.binaries["manager-0"] = RELEASE_0_3_BINARY  # It creates the catalog at version 4.
+    start_backup_cluster(cluster)
+    restart_backup_daemons(cluster, BINARY, clock_offset_days=0)
+    path = add_directory_repository(cluster, cluster.directory / "repository")
+    names = create_volumes(cluster, 2, MIB, *GROUP)
+    create_backup(cluster, *GROUP, "initial")
+    run_backup_command(cluster, "prune", *names, "--keep", 30)
+    initial_commits, initial_manifests = set(path.glob("groups/*")), set(path.rglob("*.manifest"))
+    # The first run is due in 12 hours, so only a clock offset starts a run.
+    due_time = time.strftime("%H:%M", time.gmtime(time.time() + DAY_SECONDS / 2))
+    cluster.run_command("snapshot", "schedule", "set", "nightly", *GROUP, "--every", "24h",
+                        "--at", due_time, "--keep", 5, *OFFSITE, "--keep-backups", 30)
+    restart_backup_daemons(cluster, RELEASE_0_3_BINARY, clock_offset_days=1)
+    wait_until(lambda: set(path.glob("groups/*")) - initial_commits, "the schedule has committed")
+    wait_for_jobs(cluster)
+    commits = set(path.glob("groups/*")) - initial_commits
+    manifests = set(path.rglob("*.manifest")) - initial_manifests
+    for binary, snapshot in ((RELEASE_0_3_BINARY, "before-upgrade"), (BINARY, "after-upgrade")):
+        restart_backup_daemons(cluster, binary, clock_offset_days=1)
+        cluster.run_command("snapshot", "create", *GROUP, snapshot)
+        run_backup_command(cluster, "create", *GROUP, snapshot, "--full")
+    for commit in commits:
+        commit.unlink()
+    restart_backup_daemons(cluster, BINARY, clock_offset_days=2)
+
+    expect_true(not poll_until(lambda: not all(manifest.exists() for manifest in manifests)),
+                "the scheduled prune has deleted a confirmed backup within --keep-backups 30")
+
+
+def test_verify_reports_a_lost_backup_after_newer_lineages_are_erased(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    start_backup_cluster(cluster)
+    path = add_directory_repository(cluster, cluster.directory / "repository")
+    create_database(cluster)
+    create_backup(cluster, "db@monday")
+    live_lineages = set(path.glob("lineages/*"))
+    names = create_volumes(cluster, 8)  # `repository add` samples that many lineages.
+    snapshots = [f"{name}@monday" for name in names]
+    create_backup(cluster, *snapshots)
+    cluster.run_command("snapshot", "delete", *snapshots)
+    cluster.run_command("volume", "delete", *names)
+    earlier_manifests = set(path.rglob("*.manifest"))
+    create_backup(cluster, "db@tuesday")
+    for manifest in set(path.rglob("*.manifest")) - earlier_manifests:
+        manifest.unlink()
+    for lineage in set(path.glob("lineages/*")) - live_lineages:
+        shutil.rmtree(lineage)
+    add_directory_repository(cluster, path)
+
+    expect_true(run_backup_command(cluster, "verify", "db", check=False).returncode != 0,
+                "verify succeeds without the manifest of db@tuesday")
+
+
+def test_prune_succeeds_after_a_repository_without_backups_is_emptied(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    start_backup_cluster(cluster)
+    path = add_directory_repository(cluster, cluster.directory / "repository")
+    create_database(cluster)
+    create_backup(cluster, "db@monday")
+    run_backup_command(cluster, "prune", "db", "--keep", 0)
+    shutil.rmtree(path / "lineages")
+    add_directory_repository(cluster, path)
+    for snapshot in ("tuesday", "wednesday"):
+        create_backup(cluster, f"db@{snapshot}")
+
+    expect_success(run_backup_command(cluster, "prune", "db", "--keep", 1, check=False))
