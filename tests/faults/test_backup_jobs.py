@@ -4,7 +4,8 @@ import signal
 import subprocess
 
 from known_issues.backup_steps import (
-    OFFSITE, add_directory_repository, create_backup, list_jobs, run_backup_command, start_with_repository)
+    OFFSITE, add_directory_repository, create_backup, list_jobs, run_backup_command,
+    start_with_repository)
 from known_issues.expectations import expect_true, poll_until
 from known_issues.steps import create_volumes, find_manager, list_volume_names, start_program
 from support.cluster import BINARY, MIB, run_program, wait_until

@@ -2,7 +2,8 @@
 
 
 from known_issues.backup_steps import (
-    add_directory_repository, create_backup, create_database, list_jobs, run_backup_command, start_backup_cluster,
+    add_directory_repository, create_backup, create_database, list_jobs, run_backup_command,
+    start_backup_cluster,
     wait_for_jobs)
 from known_issues.expectations import expect_true, fails_sometimes, poll_until
 from known_issues.steps import list_volume_names, run_catalog_restore

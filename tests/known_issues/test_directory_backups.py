@@ -2,7 +2,8 @@
 
 
 from known_issues.backup_steps import (
-    add_directory_repository, create_backup, list_backups, run_backup_command, start_with_repository)
+    add_directory_repository, create_backup, list_backups, run_backup_command,
+    start_with_repository)
 from known_issues.expectations import expect_true, fails_always
 from known_issues.steps import create_volumes
 from support.process_cluster import ProcessCluster
