@@ -35,6 +35,7 @@ class FakeWorker {
   std::map<uint64_t, proto::Job> jobs;                   // By attempt id.
   std::map<uint64_t, proto::JobAssignment> assignments;  // It keeps the released ones.
   bool supports_prune_stages = true;
+  std::map<uint64_t, Instant> blocking_times;  // By attempt id. It keeps the released ones.
 
  private:
   void apply_update(const proto::WorkerUpdate& update) {
@@ -56,9 +57,16 @@ class FakeWorker {
     for (const auto& [id, job] : jobs) {
       proto::WorkerHeartbeat::Attempt& attempt = *heartbeat.add_attempts();
       attempt.set_id(id);
+      if (blocking_times.contains(id)) {
+        attempt.set_blocked_seconds((process.get_runtime().loop.get_time() - blocking_times[id]) /
+                                    1s);
+      }
       if (results_.contains(id)) {
         *attempt.mutable_result() = results_[id];
       }
+    }
+    for (const auto& [id, time] : blocking_times) {
+      ++(*heartbeat.mutable_blocked_thread_counts())[assignments.at(id).job().repository()];
     }
     link_.send(message);
     timer_.start(1s, [this] { send_heartbeat(); });
