@@ -305,9 +305,9 @@ TEST_F(ImportJobTest, VolumeThatWasImportedAndAttachedHasATakeoverEpochWithoutTh
           .snapshots()
           .at(0)
           .epoch();
-  for (const char* request : {"attach_volumes { names: 'v0' gateway: 'gateway' }",
-                              "detach_volumes { names: 'v0' }",
-                              "delete_snapshots { names { volume: 'v0' snapshot: 's' } }"}) {
+  for (const char* request :
+       {"attach_volumes { names: 'v0' gateway: 'gateway' }", "detach_volumes { names: 'v0' }",
+        "delete_snapshots { names { volume: 'v0' snapshot: 's' } }"}) {
     ASSERT_EQ(get_failure(request), "");
   }
   demote_volume();

@@ -136,16 +136,16 @@ class TakeoverTest : public ManagerTest, public testing::WithParamInterface<int>
     const Site& site = sites_[index];
     const proto::AdminReply reply = list_snapshots(index);
     for (const proto::SnapshotInfo& info : reply.snapshots()) {
-      snapshots_.try_emplace(info.identity(),
-                             SnapshotModel{index, site.term, site.write_counts,
-                                           info.created_unix_seconds() + site.clock_offset_seconds});
+      snapshots_.try_emplace(
+          info.identity(), SnapshotModel{index, site.term, site.write_counts,
+                                         info.created_unix_seconds() + site.clock_offset_seconds});
     }
   }
 
   void write_volume(int index) {
     Site& site = sites_[index];
-    if (try_request(fmt::format("attach_volumes {{ names: '{}' gateway: 'gateway' }}",
-                                site.volume))) {
+    if (try_request(
+            fmt::format("attach_volumes {{ names: '{}' gateway: 'gateway' }}", site.volume))) {
       ++site.write_counts[index];
       site.has_written = true;
       ASSERT_EQ(get_failure(fmt::format("detach_volumes {{ names: '{}' }}", site.volume)), "");
@@ -154,8 +154,9 @@ class TakeoverTest : public ManagerTest, public testing::WithParamInterface<int>
 
   void create_snapshot(int index) {
     const std::string name = fmt::format("s{}", snapshots_.size());
-    ASSERT_TRUE(try_request(fmt::format("create_snapshots {{ names {{ volume: '{}' snapshot: '{}' }} }}",
-                                        sites_[index].volume, name)));
+    ASSERT_TRUE(
+        try_request(fmt::format("create_snapshots {{ names {{ volume: '{}' snapshot: '{}' }} }}",
+                                sites_[index].volume, name)));
     record_snapshots(index);
     if (draw_below(4) != 0) {
       start_backup(index, name);
@@ -168,9 +169,10 @@ class TakeoverTest : public ManagerTest, public testing::WithParamInterface<int>
   }
 
   void start_backup(int index, const std::string& snapshot) {
-    try_request(fmt::format(
-        "start_jobs {{ repository: 'r' backups {{ snapshots {{ volume: '{}' snapshot: '{}' }} }} }}",
-        sites_[index].volume, snapshot));
+    try_request(
+        fmt::format("start_jobs {{ repository: 'r' backups {{ snapshots {{ volume: '{}' snapshot: "
+                    "'{}' }} }} }}",
+                    sites_[index].volume, snapshot));
   }
 
   std::optional<uint64_t> find_attempt(int index, proto::Job::KindCase kind) {
@@ -228,10 +230,9 @@ class TakeoverTest : public ManagerTest, public testing::WithParamInterface<int>
 
   void demote_site(int index) {
     const std::array<std::string, 3> sources = {"", format_lineage_cluster(2 - index), "unknown"};
-    if (!change_standby(index,
-                        fmt::format("action: DEMOTE repository: 'r' max_lag_seconds: 20 "
-                                    "source_cluster: '{}'",
-                                    sources[draw_below(8) == 0 ? 2 : draw_below(2)]))) {
+    if (!change_standby(index, fmt::format("action: DEMOTE repository: 'r' max_lag_seconds: 20 "
+                                           "source_cluster: '{}'",
+                                           sources[draw_below(8) == 0 ? 2 : draw_below(2)]))) {
       return;
     }
     while (find_standby(index).value().state() == proto::Standby::DEMOTING) {
@@ -276,7 +277,8 @@ class TakeoverTest : public ManagerTest, public testing::WithParamInterface<int>
       return;
     }
     Poll& poll = polls_[*id];
-    if (!poll.cut.empty() && find_standby(index).value_or(proto::Standby()).id() == job.standby().id()) {
+    if (!poll.cut.empty() &&
+        find_standby(index).value_or(proto::Standby()).id() == job.standby().id()) {
       import_cut(index, *id, job, poll);
     }
     history_ += fmt::format("v{} has ended its poll\n", index);
@@ -287,17 +289,16 @@ class TakeoverTest : public ManagerTest, public testing::WithParamInterface<int>
     Site& site = sites_[index];
     const repository::BackupHeader& target = poll.cut[0];
     const SnapshotModel& model = snapshots_.at(target.snapshot.identity);
-    const worker::ImportPlan plan = worker::plan_import(job.volumes(0), {}, target,
-                                                        worker::select_local_name(job, poll.cut));
+    const worker::ImportPlan plan =
+        worker::plan_import(job.volumes(0), {}, target, worker::select_local_name(job, poll.cut));
     const auto send_request = [&](const std::string& text) {
       return try_request(fmt::format("job_attempt_id: {} {}", attempt_id, text));
     };
     if (!plan.is_imported) {
-      const auto begun = send_request(
-          fmt::format("change_import {{ volume: '{0}' snapshot: '{1}' identity: '{2}' cut_identity: "
-                      "'{2}' size_bytes: {3} created_unix_seconds: {4} }}",
-                      site.volume, plan.snapshot, target.snapshot.identity, kSizeBytes,
-                      model.unix_seconds));
+      const auto begun = send_request(fmt::format(
+          "change_import {{ volume: '{0}' snapshot: '{1}' identity: '{2}' cut_identity: "
+          "'{2}' size_bytes: {3} created_unix_seconds: {4} }}",
+          site.volume, plan.snapshot, target.snapshot.identity, kSizeBytes, model.unix_seconds));
       if (!begun) {
         set_job_error(poll.result, {ErrorCode::kUnavailable, "the import was refused"});
         return;
@@ -305,9 +306,9 @@ class TakeoverTest : public ManagerTest, public testing::WithParamInterface<int>
       const uint64_t grant = begun->import_state().grant();
       ASSERT_TRUE(send_request(fmt::format(
           "change_import {{ action: START_WRITES volume: '{}' grant: {} }}", site.volume, grant)));
-      ASSERT_TRUE(send_request(
-          fmt::format("create_snapshots {{ names {{ volume: '{}' snapshot: '{}' }} import_grant: {} }}",
-                      site.volume, plan.snapshot, grant)));
+      ASSERT_TRUE(send_request(fmt::format(
+          "create_snapshots {{ names {{ volume: '{}' snapshot: '{}' }} import_grant: {} }}",
+          site.volume, plan.snapshot, grant)));
     }
     if (is_at_demotion(job.standby()) && !poll.is_requested && site.has_written &&
         target.snapshot.identity != job.standby().members(0).identity()) {
@@ -355,8 +356,8 @@ class TakeoverTest : public ManagerTest, public testing::WithParamInterface<int>
   void promote_site(int index, const std::string& snapshot) {
     Site& site = sites_[index];
     request_snapshot(index, snapshot);
-    const auto reply =
-        change_standby(index, fmt::format("action: PROMOTE expected_source_snapshot: '{}'", snapshot));
+    const auto reply = change_standby(
+        index, fmt::format("action: PROMOTE expected_source_snapshot: '{}'", snapshot));
     if (!reply) {
       return;
     }

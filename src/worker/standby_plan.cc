@@ -309,7 +309,9 @@ Result<Cut> select_next_cut(const proto::StandbyJob& job, const std::vector<Cand
   if (!best_cut.empty()) {
     return best_cut;
   }
-  return check_nothing_is_ignored(job, candidates, successors, may_be_former_owner).map([] { return Cut(); });
+  return check_nothing_is_ignored(job, candidates, successors, may_be_former_owner).map([] {
+    return Cut();
+  });
 }
 
 std::string find_conflicting_snapshot(const proto::StandbyJob& job,

@@ -149,9 +149,8 @@ Result<bool> is_request_passed(repository::ObjectStore& store, const proto::Stan
     return false;
   }
   return Lineage::load_lineage(store, split_backup_id(standby.members(0).backup_id()).first)
-      .and_then([](const Lineage& lineage) {
-        return read_headers(lineage, /*applied_job_number=*/0);
-      })
+      .and_then(
+          [](const Lineage& lineage) { return read_headers(lineage, /*applied_job_number=*/0); })
       .map([&](const Candidates& backups) {
         // The source may have backed it up since the candidates were listed.
         return std::ranges::any_of(backups, is_requested) &&

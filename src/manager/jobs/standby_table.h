@@ -15,7 +15,7 @@ struct SnapshotRequest {
   Instant expiry_time;
   uint64_t number = 0;            // Rises with each new requester.
   uint64_t confirmed_number = 0;  // At the start of the last poll that has ended at the snapshot.
-  uint64_t passed_number = 0;  // At the start of the last poll that has found the cut past it.
+  uint64_t passed_number = 0;     // At the start of the last poll that has found the cut past it.
 };
 
 // The progress of the poll that must start after a promotion's command, or after an election.
