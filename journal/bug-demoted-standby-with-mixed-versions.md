@@ -12,7 +12,7 @@ request nor a baseline, and the old worker understands neither.
 A worker applies the rule of 0.3.0 to the job of an old leader, which it recognizes by the real time in `cut_unix_seconds`. With an old
 worker, the command fails after one poll, and names the remedy.
 
-**Tests.** `test_repeated_promotion_without_a_wait_imports_the_other_demotion`, `JobOfAnOldLeaderFollowsTheBackupsAfterTheTimeOfItsDemotion`,
+**Tests.** `test_refused_promotion_imports_the_other_demotion_only_for_an_old_admin`, `JobOfAnOldLeaderFollowsTheBackupsAfterTheTimeOfItsDemotion`,
 and `test_promotion_at_a_snapshot_fails_with_an_old_worker`.
 
 **Cost and limits.** Under an old leader, clocks order the sites as they did. An old command with an old worker and a new leader prints

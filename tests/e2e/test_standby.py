@@ -323,8 +323,8 @@ def test_backup_of_all_volumes_omits_a_demoted_one(sites: Sites) -> None:
 
 
 def run_old_promotion(config_path: Path, volume: str, snapshot: str, *options: str) -> int:
-    return int(run_program(RELEASE_0_3_BINARY, "--config", config_path, "standby", "promote", volume,
-                           "--at", snapshot, *options, check=False).returncode)
+    return int(run_program(RELEASE_0_3_BINARY, "--config", config_path, "standby", "promote",
+                           volume, "--at", snapshot, *options, check=False).returncode)
 
 
 def test_refused_promotion_imports_the_other_demotion_only_for_an_old_admin(sites: Sites) -> None:
@@ -356,7 +356,8 @@ def test_demotion_is_called_off_with_an_old_command_or_after_a_new_poll(sites: S
     a.create_attached_volume("recalled", MIB)
     back_up_marker(a, "recalled", "common", b"a")
     sites.create_standby("recalled")
-    assert run_old_promotion(a.config_path, "recalled", demote_volume(a, "recalled")["snapshot"]) == 0
+    snapshot = demote_volume(a, "recalled")["snapshot"]
+    assert run_old_promotion(a.config_path, "recalled", snapshot) == 0
     time.sleep(1)  # A demotion's name has whole seconds.
     demote_volume(a, "recalled", "--max-lag", "1h")
     a.run_command("standby", "promote", "recalled")
@@ -379,8 +380,8 @@ def test_site_follows_again_after_a_test_promotion(sites: Sites) -> None:
     demote_volume(sites.b, "tested", "--from", "second")
     back_up_marker(sites.a, "tested", "third", b"3")
     sites.wait_for_snapshot("tested", "third")
-    assert_failure(sites.b.run_command("standby", "promote", "tested", "--at", "first", check=False),
-                   "has passed snapshot 'first'")
+    assert_failure(sites.b.run_command("standby", "promote", "tested", "--at", "first",
+                                       check=False), "has passed snapshot 'first'")
     promote_and_attach(sites.b, "tested")
     sites.b.assert_contents("tested", b"3" * MIB)
 
