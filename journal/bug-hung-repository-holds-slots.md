@@ -7,8 +7,10 @@ repository never started, and `status` showed no failing job. After `backup canc
 
 **Cause.** A heartbeat renewed an attempt whatever its progress, and a thread in a hung system call cannot be cancelled.
 
-**Fix.** The worker times each call to the repository. From 5 s, the thread takes a slot only from jobs of that repository, also after a
-cancellation. From 30 s the job counts as failing. At 10 minutes the manager ends the attempt, and prefers another worker. The repository's
+A second tester (a model) showed the same with a worker that reaches the manager but no node.
+
+**Fix.** The worker times an attempt's last progress: a finished call to the repository, or a record of the transfer. From 5 s without one, the thread takes a slot only from jobs of that repository, also after a
+cancellation. From 30 s the job counts as failing. At 10 minutes for each attempt so far, the manager ends the attempt, and prefers another worker. The repository's
 protocol already fences an attempt that resumes.
 
 **Rejected.** A fixed share of the slots for each repository would slow the usual cluster with one busy repository. `done_fraction` is no

@@ -238,9 +238,9 @@ Result<> restore_all(const CommandContext& context, const JobArguments& argument
                       "repository '{}' has no backup of snapshot '{}' whose volume is missing here",
                       arguments.repository, arguments.all_snapshot);
   }
-  return run_jobs(context, arguments, start).and_then([&] {
-    return check_groups_complete(*page, *volumes);
-  });
+  return run_jobs(context, arguments, start)
+      .and_then([&] { return check_groups_complete(*page, *volumes); })
+      .and_then([&] { return check_no_volume_is_hidden(*page, *volumes); });
 }
 
 Result<> run_restore(const CommandContext& context, const JobArguments& arguments) {

@@ -6,6 +6,8 @@
 #include <tuple>
 #include <vector>
 
+#include "control/job_description.h"
+
 namespace steadydisk {
 
 Result<proto::BackupPage> fetch_backup_pages(const CommandContext& context,
@@ -51,6 +53,26 @@ Result<proto::BackupPage> fetch_snapshot_backups(const CommandContext& context,
     }
     return page;
   });
+}
+
+Result<> check_no_volume_is_hidden(const proto::BackupPage& page,
+                                   const proto::AdminReply& volumes) {
+  std::set<std::string> known_prefixes;
+  for (const proto::BackupInfo& info : page.backups()) {
+    known_prefixes.insert(make_lineage_prefix(info.volume()));
+  }
+  for (const proto::VolumeInfo& volume : volumes.volumes()) {
+    known_prefixes.insert(make_lineage_prefix(volume.name()));
+  }
+  for (const proto::BackupInfo& info : page.unusable_backups()) {
+    if (info.volume().empty() &&
+        !known_prefixes.contains(info.id().substr(0, make_lineage_prefix("").size()))) {
+      return make_error(ErrorCode::kCorruption,
+                        "a volume may be missing, because backup {} is unreadable: {}", info.id(),
+                        info.error());
+    }
+  }
+  return {};
 }
 
 Result<> check_groups_complete(const proto::BackupPage& page, const proto::AdminReply& volumes) {

@@ -21,4 +21,7 @@ Result<proto::BackupPage> fetch_snapshot_backups(const CommandContext& context,
 // without some of its volumes. Warns of one whose snapshots were not taken together.
 Result<> check_groups_complete(const proto::BackupPage& page, const proto::AdminReply& volumes);
 
+// Fails if `page` has an unreadable backup of a volume that neither exists nor has another backup.
+Result<> check_no_volume_is_hidden(const proto::BackupPage& page, const proto::AdminReply& volumes);
+
 }  // namespace steadydisk

@@ -15,6 +15,7 @@ struct RepositoryArguments {
   std::string endpoint;
   std::string region;
   Duration lock_duration{};
+  bool accepts_empty_directory = false;
 };
 
 Result<> send_change(const CommandContext& context, const proto::ChangeRepositories& change) {
@@ -47,6 +48,7 @@ Result<> run_add(const CommandContext& context, const RepositoryArguments& argum
                       arguments.name);
   }
   proto::ChangeRepositories change;
+  change.set_accepts_empty_directory(arguments.accepts_empty_directory);
   proto::Repository& repository = *change.mutable_add();
   repository.set_name(arguments.name);
   repository.set_url(arguments.url);
@@ -93,6 +95,9 @@ void add_repository_commands(CLI::App& app, CommandContext& context) {
   add_duration_option(add, "--lock", arguments->lock_duration,
                       "Keep each backup under S3 Object Lock for this long, such as 30d")
       ->check(check_interval_unit);
+  add.add_flag("--accept-empty", arguments->accepts_empty_directory,
+               "Confirm that the directory of an existing repository has been emptied, and is "
+               "mounted on every worker");
   context.add_command(group, "list", "List the repositories",
                       [&context] { return send_change(context, {}); });
 }

@@ -298,6 +298,13 @@ TEST_F(ImportJobTest, VolumeOfARestoreIsUnattachableFromItsCreationAndBindsTheNe
   EXPECT_THAT(get_failure("list_volumes { name: 'new' }"), HasSubstr("does not exist"));
 }
 
+TEST_F(ImportJobTest, RestoreDoesNotResumeAnImportOutsideItsConsistencyGroup) {
+  ASSERT_EQ(get_failure(format_creation()), "");
+  EXPECT_THAT(get_failure("start_jobs { repository: 'r' restores { restores { target: 'new' job { "
+                          "source { volume: 'old' snapshot: 's' } consistency_group: 'db' } } } }"),
+              HasSubstr("is not in consistency group 'db'"));
+}
+
 TEST_F(ImportJobTest, ImportWaitsForTheCreationOfItsVolume) {
   groups_.is_commit_paused = true;
   start_request(format_creation());
@@ -634,12 +641,37 @@ TEST_F(JobTest, BlockedAttemptsTakeOnlyTheSlotsOfTheirRepository) {
 
   world_.run_for(30s);
   EXPECT_EQ(get_backup_status().failing_job_count(), 2);
-  EXPECT_THAT(get_backup_status().last_error(), HasSubstr("has not answered"));
+  EXPECT_THAT(get_backup_status().last_error(), HasSubstr("not answered"));
   world_.run_for(10min);
   EXPECT_THAT(worker_.jobs, IsEmpty());
   FakeWorker other(world_, "other", addresses_);
   world_.run_for(2s);
   EXPECT_THAT(other.jobs, SizeIs(2));
+}
+
+TEST_F(JobTest, PruneLearnsOfTheDamageInAnotherLineageAlsoAfterAFailover) {
+  complete_backup("a");
+  start_backups("snapshots { volume: 'v1' snapshot: 'a' }");
+  const auto [attempt_id, job] = wait_for_attempt();
+  proto::JobResult result = make_failed_result(ErrorCode::kCorruption);
+  result.add_damaged_backup_ids(fmt::format("{}/{}", job.volumes(0).lineage(), attempt_id));
+  worker_.finish_attempt(attempt_id, result);
+  world_.run_for(1s);
+  for (int count = 0; count < 2; ++count) {
+    start_prune("selections { volume: 'v0' } keep_count: 1");
+    const proto::JobAssignment assignment = wait_for_assignment();
+    EXPECT_THAT(get_state(assignment).uncounted_job_numbers(), ElementsAre(attempt_id));
+    finish_removal(assignment);
+    restart_manager();
+  }
+}
+
+TEST_F(JobTest, WorkerOfRelease03WritesItsOwnBackupOfTheBase) {
+  complete_backup("a");
+  worker_.supports_prune_stages = false;
+  world_.run_for(2s);
+  start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+  EXPECT_EQ(wait_for_attempt().second.volumes(0).base_identity(), "");
 }
 
 TEST_F(JobTest, RestoresContinueTheirBatchAfterAFailover) {

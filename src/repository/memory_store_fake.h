@@ -14,6 +14,9 @@ class MemoryStore final : public ObjectStore {
  public:
   Result<> put_object(const std::string& key, std::string_view contents, uint64_t) override {
     return run_hook().and_then([&]() -> Result<> {
+      if (objects.size() >= max_object_count) {
+        return make_error(ErrorCode::kNoSpace, "no space is left for key={}", key);
+      }
       if (!objects.emplace(key, contents).second) {
         return make_error(ErrorCode::kAlreadyExists, "key={} was reused", key);
       }
@@ -25,6 +28,9 @@ class MemoryStore final : public ObjectStore {
   Result<std::string> get_object(const ObjectId& id, Interval bytes) override {
     return run_hook().and_then([&]() -> Result<std::string> {
       ++read_count;
+      if (id.key == unreadable_key) {
+        return make_error(ErrorCode::kUnavailable, "cannot read {}", id.key);
+      }
       const auto object = objects.find(id.key);
       if (object == objects.end()) {
         return make_error(ErrorCode::kNotFound, "{} does not exist", id.key);
@@ -68,6 +74,8 @@ class MemoryStore final : public ObjectStore {
   // Runs before each operation, after a write and within a listing. Its error is the operation's.
   std::function<Result<>()> hook;
   std::function<bool(const std::string& key)> is_unlisted;  // Makes listings omit objects.
+  std::string unreadable_key;
+  size_t max_object_count = SIZE_MAX;
   uint64_t written_bytes = 0;
   uint64_t read_count = 0;
 

@@ -205,23 +205,36 @@ Result<> check_not_locked(const BackupHeader& header, uint64_t now_unix_seconds)
   return {};
 }
 
-Result<bool> has_garbage(const Lineage& lineage, uint64_t first_job_number) {
+Result<GarbageCount> count_garbage(const Lineage& lineage, uint64_t first_job_number,
+                                   const std::vector<uint64_t>& removed_job_numbers) {
+  IntervalSet pruned_jobs = lineage.get_pruned_jobs();
+  for (const uint64_t number : removed_job_numbers) {
+    pruned_jobs.insert({number, number + 1});
+  }
   PackSet needed_packs;
   for (const JobId& id : lineage.get_backup_ids()) {
+    if (pruned_jobs.contains(id.number)) {
+      continue;
+    }
     const Result<Manifest> manifest = lineage.read_manifest(id.number);
     if (!manifest) {
       return tl::unexpected(manifest.error());
     }
     insert_packs(*manifest, needed_packs);
   }
-  return std::ranges::any_of(lineage.get_objects(), [&](const auto& entry) {
-    const ObjectName& name = entry.second.name;
-    return name.is_partial ||
-           (name.kind == ObjectKind::kManifest &&
-            lineage.get_pruned_jobs().contains(name.job.number)) ||
-           (name.kind == ObjectKind::kPack && name.job.number >= first_job_number &&
-            !needed_packs.contains({name.job.number, name.index}));
-  });
+  GarbageCount count;
+  for (const auto& [key, object] : lineage.get_objects()) {
+    const ObjectName& name = object.name;
+    if (name.is_partial ||
+        (name.kind == ObjectKind::kManifest && pruned_jobs.contains(name.job.number)) ||
+        (name.kind == ObjectKind::kPack && name.job.number >= first_job_number &&
+         !needed_packs.contains({name.job.number, name.index}))) {
+      ++count.object_count;
+    } else if (name.kind == ObjectKind::kTombstone) {
+      ++count.tombstone_count;
+    }
+  }
+  return count;
 }
 
 Result<PruneSummary> prune_lineage(ObjectStore& store, const JobId& job,

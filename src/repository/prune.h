@@ -38,8 +38,16 @@ Result<> check_listing(const Lineage& lineage, const JobId& job, const ExpectedJ
 // Fails if the backup's object lock ends after `now_unix_seconds`.
 Result<> check_not_locked(const BackupHeader& header, uint64_t now_unix_seconds);
 
-// True if a prune that removes no backup would delete more than tombstones. Blocks.
-Result<bool> has_garbage(const Lineage& lineage, uint64_t first_job_number);
+inline constexpr uint64_t kTombstonesPerPrune = 2;
+
+struct GarbageCount {
+  uint64_t object_count = 0;  // Without the tombstones.
+  uint64_t tombstone_count = 0;
+};
+
+// What a prune would delete. Blocks.
+Result<GarbageCount> count_garbage(const Lineage& lineage, uint64_t first_job_number,
+                                   const std::vector<uint64_t>& removed_job_numbers);
 
 // Removes the backups `removed_job_numbers` and every older job without a manifest from the
 // lineage of `job`, and deletes the objects that no remaining backup needs. Blocks.

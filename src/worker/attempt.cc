@@ -16,6 +16,7 @@ namespace {
 
 // Longer than the clock skew that an S3 server tolerates.
 constexpr uint64_t kMarkerLockSeconds = 1800;
+constexpr uint32_t kUnreadablePackFailureCount = 3;
 
 // True if the oldest object that `state` expects is lost, and so is each object before it.
 bool is_lineage_erased(repository::ObjectStore& store, const std::string& name,
@@ -58,6 +59,15 @@ Result<> report_erasure(Attempt& attempt) {
   });
 }
 
+// Without this check, a worker that lacks its mount would back up to its own disk from then on.
+Result<> check_mounted(const Attempt& attempt) {
+  const Result<> marker =
+      attempt.get_job().initialize().expects_marker() ? check_marker(attempt.store) : Result<>();
+  const bool has_lineage =
+      !marker && !attempt.assignment.lineages().empty() && !is_emptied(attempt);
+  return has_lineage ? Result<>() : marker;
+}
+
 Result<> run_kind(Attempt& attempt) {
   switch (attempt.get_job().kind_case()) {
     case proto::Job::kBackup:
@@ -65,21 +75,11 @@ Result<> run_kind(Attempt& attempt) {
         return run_backup(attempt);
       });
     case proto::Job::kRestore:
-      return run_restore(attempt).map_error([&](Error error) {
-        if (const auto& ids = attempt.result.damaged_backup_ids(); !ids.empty()) {
-          report_shared_damage(attempt, {{split_backup_id(ids[0]).first, error.message}});
-        }
-        return error;
-      });
+      return run_restore(attempt);
     case proto::Job::kVerify:
       return run_verification(attempt);
     case proto::Job::kPrune:
-      return run_prune(attempt).map_error([&](Error error) {
-        if (error.code == ErrorCode::kNoSpace && release_prune_space(attempt.store)) {
-          error.code = ErrorCode::kUnavailable;
-        }
-        return error;
-      });
+      return run_prune(attempt);
     case proto::Job::kStandby:
       return run_standby_update(attempt);
     case proto::Job::kList:
@@ -96,6 +96,23 @@ Result<> run_kind(Attempt& attempt) {
       break;
   }
   return make_error(ErrorCode::kUnsupportedVersion, "this worker does not know the kind of job");
+}
+
+// Storage with checksums reports a corrupt pack as an I/O error, as an outage does. So a pack
+// counts as damaged if it has been unreadable in several attempts, and the marker is readable.
+void report_unreadable_pack(Attempt& attempt, const Error& error) {
+  const proto::Job& job = attempt.get_job();
+  const size_t key_offset = error.message.rfind(repository::kLineagePrefix);
+  if (key_offset == std::string::npos || job.has_prune() || !is_durable(job)) {
+    return;
+  }
+  if (error.code == ErrorCode::kUnavailable &&
+              attempt.assignment.failure_count() >= kUnreadablePackFailureCount
+          ? check_marker(attempt.store).has_value()
+          : !job.has_verify() && !attempt.result.damaged_backup_ids().empty()) {
+    const std::string key = error.message.substr(key_offset + repository::kLineagePrefix.size());
+    report_shared_damage(attempt, {{key.substr(0, key.find('/')), error.message}});
+  }
 }
 
 // A catalog that a restore has lost may have issued higher numbers than the present one.
@@ -119,7 +136,8 @@ void Attempt::add_warning(const std::string& message) {
 }
 
 Result<> run_job(Attempt& attempt) {
-  Result<> result = attempt.get_job().has_initialize() ? Result<>() : check_marker(attempt.store);
+  Result<> result =
+      attempt.get_job().has_initialize() ? check_mounted(attempt) : check_marker(attempt.store);
   attempt.result.set_is_repository_inaccessible(!result);
   result = result.and_then([&] { return run_kind(attempt); });
   // A file server can replace its export with an empty directory, which has no backup to check.
@@ -128,6 +146,8 @@ Result<> run_job(Attempt& attempt) {
   }
   if (!result && result.error().code == ErrorCode::kFenced) {
     report_highest_job_numbers(attempt);
+  } else if (!result) {
+    report_unreadable_pack(attempt, result.error());
   }
   return result;
 }

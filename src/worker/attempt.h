@@ -22,7 +22,7 @@ namespace steadydisk::worker {
 struct AttemptProgress {
   std::atomic<double> done_fraction = 0;
   std::atomic<bool> is_cancelled = false;
-  CallTimer repository_timer;
+  ProgressTimer timer;
 };
 
 using ClusterAction = absl::FunctionRef<Result<>(const backup::Environment&)>;
@@ -51,6 +51,7 @@ struct Attempt {
   }
   // Part `index` of `count` has reached `offset` of `size`. Fails if the attempt is cancelled.
   Result<> report_progress(size_t index, size_t count, uint64_t offset, uint64_t size) const {
+    progress.timer.record_progress();
     progress.done_fraction =
         (static_cast<double>(index) + static_cast<double>(offset) / static_cast<double>(size)) /
         static_cast<double>(count);

@@ -154,6 +154,54 @@ TEST_F(AttemptTest, InitializationAfterALostMarkerReportsTheRemainingLineages) {
   EXPECT_EQ(result.lowest_job_numbers().at(lineage_), 1);
 }
 
+TEST_F(AttemptTest, RepeatedInitializationRefusesAnEmptyMountPoint) {
+  assignment_.mutable_job()->mutable_initialize()->set_expects_marker(true);
+  get_state().add_backup_job_numbers(1);
+  store_.objects.erase("steadydisk-repository");
+  EXPECT_EQ(run_attempt().error(), "");
+  store_.objects.clear();
+  EXPECT_THAT(run_attempt().error(), HasSubstr("--accept-empty"));
+  EXPECT_THAT(store_.objects, IsEmpty());
+}
+
+TEST_F(AttemptTest, PackThatStaysUnreadableCountsAsDamaged) {
+  store_.unreadable_key = format_object_key({{lineage_, 3}, repository::ObjectKind::kPack});
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), IsEmpty());
+  assignment_.set_failure_count(3);
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/3"));
+  store_.hook = [&, read_count = store_.read_count]() -> Result<> {
+    return store_.read_count == read_count
+               ? Result<>()
+               : make_error(ErrorCode::kUnavailable, "cannot read {}", store_.unreadable_key);
+  };
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), IsEmpty());
+}
+
+TEST_F(AttemptTest, ListingHasALostManifestThatATombstoneHasKept) {
+  ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {}, 0));
+  store_.objects.erase(get_manifest_key(3));
+  assignment_.mutable_job()->mutable_list()->mutable_selection()->set_volume("disk");
+  EXPECT_THAT(run_attempt().page().unusable_backups(),
+              ElementsAre(testing::Property(&proto::BackupInfo::id, lineage_ + "/3")));
+}
+
+TEST_F(AttemptTest, OnlyAPruneThatFreesSpaceUsesTheReserve) {
+  assignment_.mutable_repository()->set_url("file:///r");
+  ASSERT_TRUE(reserve_prune_space(assignment_.repository(), store_));
+  store_.max_object_count = store_.objects.size();
+  const auto objects = store_.objects;
+  assign_prune(proto::JobAssignment::REMOVE);
+  get_state().add_removed_job_numbers(2);  // The next backup needs its packs.
+  get_state().set_first_tracked_job_number(9);
+  EXPECT_THAT(run_attempt().error(), HasSubstr("frees no space"));
+  EXPECT_EQ(store_.objects, objects);
+
+  get_state().add_removed_job_numbers(3);
+  EXPECT_EQ(get_job_status(run_attempt()).error().code, ErrorCode::kUnavailable);
+  ++store_.max_object_count;  // The reserve has had the size of several files.
+  EXPECT_EQ(run_attempt().totals().backup_count(), 2);
+}
+
 TEST_F(AttemptTest, VerificationSkipsNoBackupThatItsListingsOmit) {
   ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {}, 0));
   for (int complete_count = 0; complete_count < 3; ++complete_count) {

@@ -46,6 +46,19 @@ Result<BackupListing> select_backups(repository::ObjectStore& store,
       .map([&](BackupListing listing) { return filter_backups(std::move(listing), selection); });
 }
 
+void add_unlisted_ids(const std::vector<repository::Lineage>& lineages,
+                      std::set<std::string>& ids) {
+  constexpr uint64_t kMaxRunLength = 1000;  // The repository is untrusted.
+  for (const repository::Lineage& lineage : lineages) {
+    const IntervalSet missing = lineage.find_missing_jobs({});
+    for (const auto [begin, end] : missing.get_intervals()) {
+      for (uint64_t number = begin; number < end && number - begin < kMaxRunLength; ++number) {
+        ids.insert(repository::format_job_id({lineage.get_name(), number}));
+      }
+    }
+  }
+}
+
 std::vector<BackupHeader> list_headers(const BackupListing& listing) {
   std::vector<BackupHeader> headers = listing.backups;
   for (const UnusableBackup& backup : listing.unusable_backups) {

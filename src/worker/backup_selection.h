@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+#include <string>
 #include <vector>
 
 #include "control/jobs.pb.h"
@@ -19,6 +21,9 @@ repository::BackupListing filter_backups(repository::BackupListing listing,
 Result<repository::BackupListing> select_backups(repository::ObjectStore& store,
                                                  const proto::BackupSelection& selection,
                                                  uint32_t shard = 0);
+
+// Adds the ids of the backups that a tombstone has kept, and that are not listed.
+void add_unlisted_ids(const std::vector<repository::Lineage>& lineages, std::set<std::string>& ids);
 
 // Those of the usable backups, and then the intact ones of the others.
 std::vector<repository::BackupHeader> list_headers(const repository::BackupListing& listing);

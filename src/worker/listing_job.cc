@@ -1,4 +1,8 @@
 #include <chrono>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
 
 #include "control/job_description.h"
 #include "worker/attempt.h"
@@ -28,6 +32,26 @@ void fill_info(const repository::BackupHeader& header, proto::BackupInfo& info) 
   info.set_locked_until_unix_seconds(static_cast<int64_t>(header.retain_until_unix_seconds));
 }
 
+// Includes the backups whose manifest is lost, as unusable ones without a header.
+Result<repository::BackupListing> list_known_backups(
+    const std::vector<repository::Lineage>& lineages) {
+  Result<repository::BackupListing> listing = repository::list_backups(lineages);
+  std::set<std::string> unlisted_ids;
+  add_unlisted_ids(lineages, unlisted_ids);
+  for (auto id = unlisted_ids.begin(); listing && id != unlisted_ids.end(); ++id) {
+    const auto [name, number] = split_backup_id(*id);
+    const Result<> pruned =
+        repository::Lineage::confirm_pruned(lineages.front().get_store(), {name, number});
+    if (!pruned && pruned.error().code != ErrorCode::kCorruption) {
+      return tl::unexpected(pruned.error());
+    }
+    if (!pruned) {
+      listing->unusable_backups.push_back({.id = {name, number}, .error = pruned.error()});
+    }
+  }
+  return listing;
+}
+
 }  // namespace
 
 Result<> run_listing(Attempt& attempt) {
@@ -41,7 +65,12 @@ Result<> run_listing(Attempt& attempt) {
       page.set_next_shard(shard);
       break;
     }
-    auto listing = select_backups(attempt.store, request.selection(), shard);
+    auto listing = repository::Lineage::load_lineages(attempt.store,
+                                                      make_id_prefix(request.selection(), shard))
+                       .and_then(list_known_backups)
+                       .map([&](repository::BackupListing all) {
+                         return filter_backups(std::move(all), request.selection());
+                       });
     if (!listing) {
       return tl::unexpected(listing.error());
     }

@@ -10,6 +10,7 @@
 #include "repository/prune.h"
 #include "worker/attempt.h"
 #include "worker/backup_selection.h"
+#include "worker/repository_access.h"
 #include "worker/retention.h"
 
 namespace steadydisk::worker {
@@ -199,25 +200,46 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
                     std::back_inserter(options.expected.backup_numbers));
   options.expected.prune_number =
       std::max(options.expected.prune_number, removal.listed_jobs.prune_number);
-  return repository::prune_lineage(attempt.store, {volume.lineage(), volume.job_number()},
-                                   removal.job_numbers, attempt.start_unix_seconds, options)
-      .map([&](repository::PruneSummary summary) {
-        proto::JobTotals& totals = *attempt.result.mutable_totals();
-        totals.set_backup_count(totals.backup_count() + removal.job_numbers.size());
-        commit_ids.merge(summary.group_commit_ids);
-        report_summary(attempt, volume, summary);
-      })
-      .or_else([&](const Error& error) -> Result<> {
-        // The failure would release the reserve, and tombstones that free nothing would fill it.
-        const bool is_unnecessary =
-            error.code == ErrorCode::kNoSpace && removal.job_numbers.empty() &&
-            !Lineage::load_lineage(attempt.store, volume.lineage())
-                 .and_then([&](const Lineage& lineage) {
-                   return repository::has_garbage(lineage, options.first_job_number);
-                 })
-                 .value_or(true);
-        return is_unnecessary ? Result<>() : tl::unexpected(error);
+  const auto remove_backups = [&] {
+    return repository::prune_lineage(attempt.store, {volume.lineage(), volume.job_number()},
+                                     removal.job_numbers, attempt.start_unix_seconds, options)
+        .map([&](repository::PruneSummary summary) {
+          proto::JobTotals& totals = *attempt.result.mutable_totals();
+          totals.set_backup_count(totals.backup_count() + removal.job_numbers.size());
+          commit_ids.merge(summary.group_commit_ids);
+          report_summary(attempt, volume, summary);
+        });
+  };
+  const proto::Repository& location = attempt.assignment.repository();
+  const bool has_reserve = !lacks_prune_space(location, attempt.store);
+  Result<> result = has_reserve ? remove_backups() : make_error(ErrorCode::kNoSpace, "");
+  if (result || result.error().code != ErrorCode::kNoSpace) {
+    return result;
+  }
+  // Only a prune that deletes as many files as it writes may use the reserve, or it would run out.
+  const Result<repository::GarbageCount> garbage =
+      Lineage::load_lineage(attempt.store, volume.lineage()).and_then([&](const Lineage& lineage) {
+        return repository::count_garbage(lineage, options.first_job_number, removal.job_numbers);
       });
+  const bool is_unnecessary = garbage && garbage->object_count == 0 && removal.job_numbers.empty();
+  if (!is_unnecessary && (!garbage || garbage->object_count + garbage->tombstone_count >=
+                                          repository::kTombstonesPerPrune)) {
+    result = has_reserve ? result : remove_backups();
+    if (!result && result.error().code == ErrorCode::kNoSpace &&
+        release_prune_space(attempt.store)) {
+      result.error().code = ErrorCode::kUnavailable;
+    }
+    return result;
+  }
+  result =
+      has_reserve ? result : reserve_prune_space(location, attempt.store).and_then(remove_backups);
+  if (result || result.error().code != ErrorCode::kNoSpace) {
+    return result;
+  }
+  return is_unnecessary ? Result<>()
+                        : make_error(ErrorCode::kNoSpace,
+                                     "{}; this prune frees no space, so remove other backups first",
+                                     result.error().message);
 }
 
 // By volume index.

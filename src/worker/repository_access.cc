@@ -116,8 +116,13 @@ Result<bool> initialize_repository(ObjectStore& store, uint64_t lock_end_unix_se
   });
 }
 
+bool lacks_prune_space(const proto::Repository& repository, ObjectStore& store) {
+  return repository.url().starts_with(kFileScheme) &&
+         !has_object(store, kReserveKey).value_or(true);
+}
+
 Result<> reserve_prune_space(const proto::Repository& repository, ObjectStore& store) {
-  if (!repository.url().starts_with(kFileScheme) || has_object(store, kReserveKey).value_or(true)) {
+  if (!lacks_prune_space(repository, store)) {
     return {};
   }
   // A file system may compress.
@@ -139,7 +144,7 @@ Result<> check_marker(ObjectStore& store) {
     }
     return make_error(ErrorCode::kFailedPrecondition,
                       "the repository lacks the object {}: mount it on this worker's machine, or "
-                      "repeat `repository add` if it has been emptied",
+                      "repeat `repository add` with --accept-empty if it has been emptied",
                       kMarkerKey);
   });
 }

@@ -22,6 +22,7 @@ Result<> check_marker(repository::ObjectStore& store);
 // A prune writes tombstones before it deletes anything. So a directory has a file whose space no
 // backup can take. The release returns true if it has deleted that file.
 Result<> reserve_prune_space(const proto::Repository& repository, repository::ObjectStore& store);
+bool lacks_prune_space(const proto::Repository& repository, repository::ObjectStore& store);
 bool release_prune_space(repository::ObjectStore& store);
 
 }  // namespace steadydisk::worker

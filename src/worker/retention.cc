@@ -48,7 +48,9 @@ std::vector<BackupHeader> list_expired_backups(const proto::Job& job,
     return !job.schedule().empty() && header.snapshot.schedule != job.schedule();
   };
   std::vector<BackupHeader> kept = listing.backups;
-  const std::set<uint64_t> suspect_numbers = list_suspect_backups(listing, state);
+  std::set<uint64_t> suspect_numbers = list_suspect_backups(listing, state);
+  suspect_numbers.insert(state.uncounted_job_numbers().begin(),
+                         state.uncounted_job_numbers().end());
   std::erase_if(kept, [&](const BackupHeader& header) {
     return is_foreign(header) || suspect_numbers.contains(header.id.number);
   });

@@ -59,6 +59,15 @@ TEST_F(RetentionTest, CorruptBackupsAndTheirIncrementsDisplaceNone) {
   EXPECT_THAT(select_removals(1), ElementsAre(1, 2, 3));
 }
 
+TEST_F(RetentionTest, MemberOfADamagedCutDisplacesNoneButItsIncrementDoes) {
+  listing_.backups = {make_header(1, 10), make_header(2, 20)};
+  state_.add_uncounted_job_numbers(2);
+  EXPECT_THAT(select_removals(1), IsEmpty());
+  listing_.backups.push_back(make_header(3, 30));
+  listing_.backups[2].base_identity = "20";
+  EXPECT_THAT(select_removals(1), ElementsAre(1, 2));
+}
+
 TEST_F(RetentionTest, SparesTheSourcesOfRestoresAndBackupsThatFollowTheRequest) {
   state_.add_restore_sources()->set_snapshot("10");
   state_.set_job_number_limit(3);

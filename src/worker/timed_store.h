@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <string>
@@ -10,32 +9,32 @@
 
 namespace steadydisk::worker {
 
-// Shows another thread how long a call has been running. A call to a hung mount never returns.
-class CallTimer {
+// Shows another thread how long an attempt has been blocked. A call to a hung mount never returns,
+// and neither does a read from unreachable nodes.
+class ProgressTimer {
  public:
+  void record_progress() { progress_time_ = Clock::now(); }
   auto time_call(const auto& function) {
-    start_time_ = Clock::now();
     auto result = function();
-    start_time_ = Clock::time_point::max();
+    record_progress();
     return result;
   }
 
-  // Zero between calls.
-  std::chrono::seconds get_call_duration() const {
-    const Clock::time_point start_time = start_time_;
-    return duration_cast<std::chrono::seconds>(std::max(Clock::now(), start_time) - start_time);
+  std::chrono::seconds get_blocked_duration() const {
+    const Clock::time_point progress_time = progress_time_;
+    return duration_cast<std::chrono::seconds>(Clock::now() - progress_time);
   }
 
  private:
   using Clock = std::chrono::steady_clock;
 
-  std::atomic<Clock::time_point> start_time_ = Clock::time_point::max();
+  std::atomic<Clock::time_point> progress_time_ = Clock::now();
 };
 
-// Both arguments must outlive it.
+// Records the end of each call as progress. Both arguments must outlive it.
 class TimedStore final : public repository::ObjectStore {
  public:
-  TimedStore(repository::ObjectStore& store, CallTimer& timer) : store_(store), timer_(timer) {}
+  TimedStore(repository::ObjectStore& store, ProgressTimer& timer) : store_(store), timer_(timer) {}
 
   Result<> put_object(const std::string& key, std::string_view contents,
                       uint64_t retain_until_unix_seconds) override {
@@ -61,7 +60,7 @@ class TimedStore final : public repository::ObjectStore {
 
  private:
   repository::ObjectStore& store_;
-  CallTimer& timer_;
+  ProgressTimer& timer_;
 };
 
 }  // namespace steadydisk::worker

@@ -67,20 +67,6 @@ std::set<std::string> list_succeeded_ids(const Attempt& attempt) {
   return ids;
 }
 
-// Adds the backups that a tombstone has kept, and that are not listed.
-void add_unlisted_ids(const std::vector<repository::Lineage>& lineages,
-                      std::set<std::string>& ids) {
-  constexpr uint64_t kMaxRunLength = 1000;  // The repository is untrusted.
-  for (const repository::Lineage& lineage : lineages) {
-    const IntervalSet missing = lineage.find_missing_jobs({});
-    for (const auto [begin, end] : missing.get_intervals()) {
-      for (uint64_t number = begin; number < end && number - begin < kMaxRunLength; ++number) {
-        ids.insert(repository::format_job_id({lineage.get_name(), number}));
-      }
-    }
-  }
-}
-
 // Tells a lost commit from that of a running or interrupted job, as far as that is possible.
 // Only a successful backup becomes a base. The identity does not suffice, since a retry has it too.
 Result<bool> is_commit_lost(const repository::BackupHeader& header,

@@ -18,16 +18,17 @@ constexpr std::chrono::seconds kMinBlockedDuration = 5s;
 proto::JobResult run_attempt(const WorkerOptions& options, const proto::JobAssignment& assignment,
                              AttemptProgress& progress, AttemptThread& thread) {
   const auto access_cluster = [&](ClusterAction action) {
-    return thread.access_cluster(assignment.attempt_id(), action);
+    return thread.access_cluster(assignment.attempt_id(), [&](backup::Environment environment) {
+      environment.on_progress = [&](auto&&...) { progress.timer.record_progress(); };
+      return action(environment);
+    });
   };
   proto::JobResult result;
   result.set_is_repository_inaccessible(true);  // Unless the store opens.
   const Result<> status =
-      progress.repository_timer
-          .time_call(
-              [&] { return open_store(assignment.repository(), options.credentials_directory); })
+      open_store(assignment.repository(), options.credentials_directory)
           .and_then([&](const std::unique_ptr<repository::ObjectStore>& store) {
-            TimedStore timed_store(*store, progress.repository_timer);
+            TimedStore timed_store(*store, progress.timer);
             Attempt attempt{assignment, timed_store, progress, access_cluster,
                             static_cast<uint64_t>(absl::ToUnixSeconds(absl::Now()))};
             Result<> outcome = run_job(attempt);
@@ -39,6 +40,9 @@ proto::JobResult run_attempt(const WorkerOptions& options, const proto::JobAssig
     set_job_error(result, status.error());
     spdlog::warn("the {} of {} failed: {}", get_job_kind(job), format_job_subject(job),
                  result.error());
+  } else if (result.has_prune_selection()) {
+    // A manager of release 0.3.0 would take a success for the end of the prune.
+    set_job_error(result, {ErrorCode::kUnavailable, "the prune has only selected its backups"});
   } else if (result.totals().backup_count() > 0) {
     spdlog::info("the {} of {} succeeded (repository={}, backup_count={}, data_bytes={})",
                  get_job_kind(job), format_job_subject(job), job.repository(),
@@ -125,8 +129,8 @@ void Worker::send_heartbeat() {
   heartbeat.set_supports_prune_stages(true);
   uint64_t cancelled_count = 0;
   for (const auto& [id, entry] : attempts_) {
-    const std::chrono::seconds call_duration = entry.progress.repository_timer.get_call_duration();
-    const bool is_blocked = call_duration >= kMinBlockedDuration;
+    const std::chrono::seconds blocked_duration = entry.progress.timer.get_blocked_duration();
+    const bool is_blocked = !entry.result && blocked_duration >= kMinBlockedDuration;
     if (is_blocked) {
       ++(*heartbeat.mutable_blocked_thread_counts())[entry.assignment.job().repository()];
     }
@@ -137,7 +141,7 @@ void Worker::send_heartbeat() {
     proto::WorkerHeartbeat::Attempt& attempt = *heartbeat.add_attempts();
     attempt.set_id(id);
     attempt.set_done_fraction(entry.progress.done_fraction);
-    attempt.set_blocked_seconds(is_blocked ? call_duration.count() : 0);
+    attempt.set_blocked_seconds(is_blocked ? blocked_duration.count() : 0);
     if (entry.result) {
       *attempt.mutable_result() = *entry.result;
     }

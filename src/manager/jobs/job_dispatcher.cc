@@ -15,10 +15,10 @@ constexpr Duration kReconnectTimeout = 3 * kWorkerHeartbeatInterval;
 constexpr Duration kStepInterval = 100ms;
 constexpr Duration kUnsupportedJobDelay = 1s;
 constexpr Duration kAvoidanceDuration = 1min;
-// A call to the repository counts as failing after the first, and ends its attempt after the
-// second.
-constexpr Duration kBlockedCallAlarmDuration = 30s;
-constexpr Duration kBlockedCallTimeout = 10min;
+// A blocked attempt counts as failing after the first, and ends after a multiple of the second.
+// That grows with each failure, so that a long step without progress reports can still finish.
+constexpr Duration kBlockedAttemptAlarmDuration = 30s;
+constexpr Duration kBlockedAttemptTimeout = 10min;
 // Long enough that the jobs of a hung repository do not fill each step.
 constexpr Duration kBlockedJobDelay = 10s;
 // Bounds a step's work while the jobs wait for particular workers.
@@ -49,13 +49,13 @@ void JobDispatcher::handle_heartbeat(ConnectionId id, const proto::WorkerHeartbe
     if (is_current) {
       entry->blocked_duration = std::chrono::seconds(attempt.blocked_seconds());
       entry->wait_reason =
-          entry->blocked_duration < kBlockedCallAlarmDuration
+          entry->blocked_duration < kBlockedAttemptAlarmDuration
               ? ""
-              : fmt::format("repository '{}' has not answered worker '{}' for {} s",
+              : fmt::format("repository '{}' or the nodes have not answered worker '{}' for {} s",
                             entry->record.job().repository(), worker.name,
                             attempt.blocked_seconds());
       proto::JobResult result = attempt.result();
-      if (entry->blocked_duration >= kBlockedCallTimeout) {
+      if (entry->blocked_duration >= kBlockedAttemptTimeout * (entry->record.failure_count() + 1)) {
         set_job_error(result, {ErrorCode::kUnavailable, entry->wait_reason});
         result.set_is_repository_inaccessible(true);
       } else if (!attempt.has_result()) {
@@ -238,7 +238,15 @@ bool JobDispatcher::assign_job(JobEntry& entry, ConnectionId id, const Worker& w
     context_.queue.fail_job(entry, prepared.error());
     return false;
   }
+  // Release 0.3.0 would return such a base as its result, even if a schedule will prune it.
+  for (proto::JobVolume& volume : *entry.record.mutable_job()->mutable_volumes()) {
+    if (!worker.supports_prune_stages && volume.base_identity() == volume.identity()) {
+      volume.clear_base_snapshot();
+      volume.clear_base_identity();
+    }
+  }
   *assignment.mutable_job() = job;
+  assignment.set_failure_count(entry.record.failure_count());
   entry.connection_id = id;
   entry.expiry_time = context_.leader.get_time() + kAttemptTimeout;
   context_.queue.start_attempt(entry, assignment.attempt_id(), worker.name);

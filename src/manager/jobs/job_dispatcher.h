@@ -13,7 +13,7 @@ namespace steadydisk {
 // An attempt outlives connections and leaders, so a failover repeats no transfer. Its timeout
 // affects only latency: the repository's protocol fences an attempt that continues after it.
 //
-// An attempt that is blocked in its repository takes a slot only from that repository's jobs.
+// An attempt that is blocked takes a slot only from its repository's jobs.
 class JobDispatcher {
  public:
   explicit JobDispatcher(JobContext& context)

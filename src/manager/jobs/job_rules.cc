@@ -379,6 +379,10 @@ void prepare_initialization(const JobContext& context, const proto::Job& job,
 
 void finish_attempt(JobContext& context, JobEntry& entry, proto::JobResult result) {
   const proto::Job& job = entry.record.job();
+  if (result.has_prune_selection()) {
+    result.clear_error_code();
+    result.clear_error();
+  }
   if (result.error_code() == 0 && has_lost_base(context, job)) {
     set_job_error(result,
                   {ErrorCode::kUnavailable, "the base is damaged, so the next attempt is full"});

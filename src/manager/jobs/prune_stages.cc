@@ -1,6 +1,7 @@
 #include "manager/jobs/prune_stages.h"
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 #include <string>
 
@@ -11,10 +12,28 @@
 namespace steadydisk {
 namespace {
 
+constexpr int kMaxUncountedJobCount = 10'000;
+
+// A consistency group's backup is only as good as its worst member. Attempt ids are unique in the
+// cluster, so a lineage has a backup of that attempt only if it is such a member.
+void add_uncounted_jobs(const RepositoryTable::Entry& repository,
+                        const proto::LineageRecord& lineage, proto::LineageState& state) {
+  for (const uint64_t attempt_id : std::views::reverse(repository.corrupt_attempt_ids)) {
+    if (state.uncounted_job_numbers_size() >= kMaxUncountedJobCount) {
+      return;
+    }
+    state.add_uncounted_job_numbers(attempt_id);
+    if (lineage.job_number_offset() != 0) {
+      state.add_uncounted_job_numbers(lineage.job_number_offset() + attempt_id);
+    }
+  }
+}
+
 // Everything that can make a keep count keep more backups.
 void append_selection_input(const proto::LineageState& state, std::string& input) {
   proto::LineageState relevant;
   *relevant.mutable_corrupt_job_numbers() = state.corrupt_job_numbers();
+  *relevant.mutable_uncounted_job_numbers() = state.uncounted_job_numbers();
   *relevant.mutable_restore_sources() = state.restore_sources();
   input += relevant.SerializeAsString();
 }
@@ -47,6 +66,7 @@ void prepare_prune_stage(const JobContext& context, proto::JobRecord& record,
     proto::LineageState& state = (*assignment.mutable_lineages())[lineage.name()] =
         make_lineage_state(lineage, context.leader.get_unix_seconds());
     state.set_job_number_limit(lineage.job_number_offset() + record.id());
+    add_uncounted_jobs(context.repositories.get_entries().at(job.repository()), lineage, state);
     for (const JobEntry* restore : context.queue.list_restores(lineage.volume())) {
       if (restore->record.job().repository() == job.repository()) {
         *state.add_restore_sources() = restore->record.job().restore().source();

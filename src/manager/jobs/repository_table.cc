@@ -14,6 +14,23 @@ constexpr size_t kMaxRepositoryBytes = 4096;
 // A lock cannot be shortened, so a mistyped one must not last for ever.
 constexpr uint64_t kMaxLockSeconds = uint64_t{11} * 366 * 24 * 3600;
 
+// The offset has risen to at least every older job number, and is zero at first.
+uint64_t get_attempt_id(const proto::LineageRecord& lineage, uint64_t job_number) {
+  return job_number - (job_number > lineage.job_number_offset() ? lineage.job_number_offset() : 0);
+}
+
+proto::LineageRecord& replace_lineage(RepositoryTable::Entry& entry,
+                                      const proto::LineageRecord& lineage) {
+  proto::LineageRecord& stored = entry.lineages[lineage.volume_id()];
+  for (const uint64_t number : stored.corrupt_job_numbers()) {
+    entry.corrupt_attempt_ids.erase(entry.corrupt_attempt_ids.find(get_attempt_id(stored, number)));
+  }
+  for (const uint64_t number : lineage.corrupt_job_numbers()) {
+    entry.corrupt_attempt_ids.insert(get_attempt_id(lineage, number));
+  }
+  return stored = lineage;
+}
+
 }  // namespace
 
 void RepositoryTable::load_records(const CatalogContents& contents) {
@@ -22,7 +39,7 @@ void RepositoryTable::load_records(const CatalogContents& contents) {
   }
   for (const proto::LineageRecord& lineage : contents.lineages) {
     if (const auto entry = entries_.find(lineage.repository()); entry != entries_.end()) {
-      proto::LineageRecord& loaded = entry->second.lineages[lineage.volume_id()] = lineage;
+      proto::LineageRecord& loaded = replace_lineage(entry->second, lineage);
       // The lineage's next attempt saves this.
       if (!is_tracking_current(loaded, context_.state.get_cluster_record())) {
         restart_tracking(loaded, context_.get_unix_seconds());
@@ -134,8 +151,7 @@ void RepositoryTable::create_lineage(const std::string& repository, const std::s
 }
 
 void RepositoryTable::save_lineage(const proto::LineageRecord& lineage) {
-  proto::LineageRecord& saved = entries_.at(lineage.repository()).lineages[lineage.volume_id()];
-  saved = lineage;
+  proto::LineageRecord& saved = replace_lineage(entries_.at(lineage.repository()), lineage);
   saved.set_tracked_newest_job_number(saved.newest_backup().job_number());
   context_.state.get_writer().put_record(saved);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "manager/server/leader_context.h"
@@ -13,6 +14,8 @@ class RepositoryTable {
   struct Entry {
     proto::Repository record;
     std::map<VolumeId, proto::LineageRecord> lineages;
+    // Of the attempts that wrote the lineages' corrupt backups, and with them the rest of a cut.
+    std::multiset<uint64_t> corrupt_attempt_ids;
   };
 
   explicit RepositoryTable(const LeaderContext& context) : context_(context) {}

@@ -131,6 +131,14 @@ Result<Jobs> plan_restores(ClusterState& state, const proto::StartJobs::Restores
                         "volume '{}' already exists; a restore creates its target",
                         restore.target());
     }
+    if (const VolumeState* volume = state.find_volume(restore.target());
+        volume != nullptr && !restore.job().consistency_group().empty() &&
+        restore.job().consistency_group() != volume->record.consistency_group()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the unfinished import of volume '{}' is not in consistency group '{}'; "
+                        "delete that volume, and repeat the restore",
+                        restore.target(), restore.job().consistency_group());
+    }
     targets.push_back(restore.target());
     proto::Job& job = jobs.emplace_back();
     *job.mutable_restore() = restore.job();

@@ -205,6 +205,9 @@ Result<AdminTasks> plan_repository_change(const AdminContext& context,
     proto::Job job;
     job.set_repository(change.add().name());
     *job.mutable_initialize()->mutable_repository() = change.add();
+    job.mutable_initialize()->set_expects_marker(table.find_repository(job.repository()) &&
+                                                 change.add().url().starts_with("file:") &&
+                                                 !change.accepts_empty_directory());
     return require_cluster_version(context, kJobVersion, "a repository")
         .and_then([&] { return table.check_addition(change.add()); })
         .map([&] { return plan_query(context, job); });
