@@ -14,10 +14,11 @@ using FormatVersion = uint16_t;
 
 // Of the oldest stored data, of control frames, and of a process that has not joined a cluster.
 inline constexpr FormatVersion kOldestVersion = 1;
-// Of the previous release, and the lowest cluster version at which this release serves volumes.
+// Of release 0.2.1, and the lowest cluster version at which this release serves volumes.
 inline constexpr FormatVersion kPreviousVersion = 2;
-// Version 3 is only a layout of the superblock, and never a cluster version.
-inline constexpr FormatVersion kNewestVersion = 4;
+// Of release 0.3.0. Version 3 is only a layout of the superblock, and never a cluster version.
+inline constexpr FormatVersion kRelease03Version = 4;
+inline constexpr FormatVersion kNewestVersion = 5;
 
 // The release of this program, such as "0.2.0".
 std::string_view get_release();
