@@ -46,8 +46,12 @@ TEST(GoldenTest, StoreVersion3) {
 }
 
 TEST(GoldenTest, BinaryVersion4) {
-  static_assert(kNewestVersion == 5, "add golden files for the new version");
   expect_equal_examples(read_golden_file("binary-4.txt"), make_binary_examples<4>());
+}
+
+TEST(GoldenTest, BinaryVersion5) {
+  static_assert(kNewestVersion == 5, "add golden files for the new version");
+  expect_equal_examples(read_golden_file("binary-5.txt"), make_binary_examples<5>());
 }
 
 // Each file has the fields that its version has added. The fields of protobuf-2.1.txt need no new

@@ -42,6 +42,19 @@ TEST_F(FinalizationTest, EachGroupMustHaveBeenCompleteOnce) {
   EXPECT_EQ(get_failure("finalize_upgrade {}"), "");
 }
 
+TEST_F(FinalizationTest, DegradedGroupDoesNotPreventTheRiseFromVersion4) {
+  install_manager(kRelease03Version);
+  start_cluster(5);
+  create_volumes(1);
+  groups_.is_rebuild_paused = true;
+  replace_disk(0);
+  hosts_[1].store.recovering_member_count = 1;
+  install_manager(kNewestVersion);
+  ASSERT_EQ(get_status().upgrade().cluster_version(), kRelease03Version);
+  EXPECT_EQ(get_failure("finalize_upgrade {}"), "");
+  EXPECT_EQ(get_status().upgrade().cluster_version(), kNewestVersion);
+}
+
 TEST_F(FinalizationTest, RecoveringMemberPreventsTheRise) {
   install_manager(kPreviousVersion);
   start_cluster(3);

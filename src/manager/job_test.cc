@@ -590,6 +590,47 @@ TEST_F(JobTest, PruneWaitsForAWorkerThatSupportsItsStages) {
   EXPECT_THAT(other.jobs, SizeIs(1));
 }
 
+class UnfinalizedJobTest : public JobTest {
+ protected:
+  void SetUp() override {
+    manager_process_.get_runtime().versions = VersionState(kRelease03Version);
+    worker_.process.get_runtime().versions = VersionState(kRelease03Version);
+    JobTest::SetUp();
+    manager_process_.crash();
+    manager_.reset();
+    manager_process_.get_runtime().versions = VersionState(kNewestVersion);
+    restart_manager();
+    world_.run_for(10s);
+  }
+};
+
+TEST_F(UnfinalizedJobTest, OutdatedWorkerPreventsTheRise) {
+  EXPECT_THAT(get_failure("finalize_upgrade {}"), HasSubstr("workers run an older release"));
+  worker_.process.crash();
+  world_.run_for(10s);
+  EXPECT_EQ(get_failure("finalize_upgrade {}"), "");
+}
+
+TEST_F(UnfinalizedJobTest, OutdatedWorkerGetsNoJobAfterTheRise) {
+  worker_.process.crash();
+  world_.run_for(10s);
+  ASSERT_EQ(get_failure("finalize_upgrade {}"), "");
+  FakeWorker outdated(world_, "outdated", addresses_);
+  outdated.process.get_runtime().versions = VersionState(kRelease03Version);
+  world_.run_for(2s);
+  const uint64_t batch_id = start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+  world_.run_for(10s);
+  EXPECT_THAT(outdated.assignments, IsEmpty());
+  EXPECT_THAT(run_request(fmt::format("list_jobs {{ batch_id: {} }}", batch_id))
+                  .job_listing()
+                  .jobs(0)
+                  .last_error(),
+              HasSubstr("no worker supports cluster_version=5"));
+  FakeWorker current(world_, "current", addresses_);
+  world_.run_for(10s);
+  EXPECT_THAT(current.jobs, SizeIs(1));
+}
+
 TEST_F(JobTest, JobsLeaveAWorkerThatCannotAccessTheRepository) {
   const uint64_t batch_id = start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
   const uint64_t attempt_id = wait_for_attempt().first;

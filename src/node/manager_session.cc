@@ -530,7 +530,7 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   // Otherwise the status could show free space while a primary still refuses writes.
   parts_.transport.announce_space_level();
   *heartbeat.mutable_statistics() = collect_statistics(parts_.context);
-  if (parts_.context.runtime.versions.get_cluster_version() < kNewestVersion) {
+  if (parts_.context.runtime.versions.get_cluster_version() < kRelease03Version) {
     heartbeat.mutable_statistics()->set_recovering_member_count(
         parts_.replicas.count_recovering_members());
   }

@@ -338,11 +338,14 @@ def test_repeated_promotion_without_a_wait_imports_the_other_demotion(sites: Sit
 def test_promotion_at_a_snapshot_fails_with_an_old_worker(
         make_cluster: Callable[[str], Cluster], tmp_path: Path) -> None:
     site = make_cluster("a")
-    site.start_cluster(nodes=3, capacity="64MiB")
+    run_program(RELEASE_0_3_BINARY, "cluster", "up", site.directory, "--nodes", 3,
+                "--capacity", "64MiB")
+    site.kill_processes("manager-0")
+    site.start_process("manager-0")
+    site.wait_until_healthy()
+    wait_until(lambda: site.get_status()["backups"]["workers"], "the worker has reconnected")
     (tmp_path / "offsite").mkdir()
     site.run_command("repository", "add", "offsite", f"file://{tmp_path}/offsite")
-    site.kill_processes("worker-0")
-    run_program(RELEASE_0_3_BINARY, "cluster", "start", site.directory, "worker-0")
     site.run_command("volume", "create", "db", "--size", MIB)
     demote_volume(site, "db")
     assert_failure(site.run_command("standby", "promote", "db", "--at", "next", check=False),

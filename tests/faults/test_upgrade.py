@@ -240,9 +240,10 @@ def test_release_0_3_upgrades_and_rolls_back(make_cluster: Callable[[], Cluster]
             assert cluster.get_status()["upgrade"]["cluster_version"] == cluster_version
             if cluster_version == 4:
                 back_up_and_restore(cluster, binary, f"roll-{index}")
-        if cluster_version < NEWEST_VERSION:
-            cluster.finalize_upgrade()
-            recorder.wait_for_writes()
+        cluster.finalize_upgrade()
+        recorder.wait_for_writes()
+        if cluster_version == 4:
+            back_up_and_restore(cluster, BINARY, "finalized")
         restarter.stopped_pids.add(cluster.get_pids()["gateway-0"])
         FaultInjector(cluster, recorder, seed=1).kill_all_processes()
     assert report_violations(history_path)
@@ -292,16 +293,16 @@ def test_old_release_blocks_the_rise_and_is_refused_after_it(start_old_cluster, 
         stop_process(cluster, name)
         data_directory = cluster.directory / name
         hashes = hash_files(data_directory)
-        assert_failure(run_old_daemon(name), "version=4")
+        assert_failure(run_old_daemon(name), f"version={NEWEST_VERSION}")
         assert hash_files(data_directory) == hashes
         # Without stored state, the manager refuses it.
         data_directory.rename(tmp_path / name)
-        assert_failure(run_old_daemon(name), "cluster_version=4", "install release")
+        assert_failure(run_old_daemon(name), f"cluster_version={NEWEST_VERSION}", "install release")
         shutil.rmtree(data_directory)
         (tmp_path / name).rename(data_directory)
         cluster.start_process(name)
     stop_process(cluster, "manager-0")
-    assert_failure(run_old_daemon("manager-0"), "format_version=4")
+    assert_failure(run_old_daemon("manager-0"), f"format_version={NEWEST_VERSION}")
     cluster.start_process("manager-0")
     cluster.wait_until_healthy()
     assert [node["id"] <= 3 for node in cluster.get_status()["nodes"]] == [True] * 3

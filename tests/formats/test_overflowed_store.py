@@ -8,7 +8,7 @@ from typing import Callable
 
 import pytest
 
-from support.cluster import MIB, OLD_BINARY, Cluster, run_program, wait_until
+from support.cluster import MIB, NEWEST_VERSION, OLD_BINARY, Cluster, run_program, wait_until
 
 NODE_NAMES = ("node-0", "node-1", "node-2")
 DISK_DATA = b"".join(str(sector).encode().ljust(512, b".") for sector in range(MIB // 512))
@@ -24,17 +24,17 @@ def read_superblock_version(cluster: Cluster, node: str) -> int:
     # Every copy of an archive listens on the same address.
     pytest.param(name, marks=pytest.mark.xdist_group(name))
     for name in ("exhausted-version-2", "store-version-3")])
-@pytest.mark.parametrize("cluster_version", [2, 4])
+@pytest.mark.parametrize("cluster_version", [2, NEWEST_VERSION])
 def test_overflowed_stores_open_whole(make_cluster: Callable[[str], Cluster], tmp_path: Path,
                                       archive_name: str, cluster_version: int) -> None:
     with tarfile.open(Path(__file__).parent / f"{archive_name}.tar.xz") as archive:
         archive.extractall(tmp_path)
     cluster = make_cluster("cluster")
     cluster.resume_cluster()
-    if cluster_version == 4:
+    if cluster_version == NEWEST_VERSION:
         cluster.finalize_upgrade()
-        wait_until(lambda: all(read_superblock_version(cluster, node) == 4 for node in NODE_NAMES),
-                   "every store has version 4")
+        wait_until(lambda: all(read_superblock_version(cluster, node) == NEWEST_VERSION
+                               for node in NODE_NAMES), "every store has the newest version")
     cluster.kill_processes(*cluster.get_pids())
     cluster.resume_cluster()
     cluster.assert_contents("disk", DISK_DATA)

@@ -33,7 +33,9 @@ def wait_for_jobs(cluster: ProcessCluster) -> None:
 def test_prune_after_a_rollback_keeps_a_backup_whose_commit_is_missing(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
+    cluster.binaries["manager-0"] = RELEASE_0_3_BINARY  # It creates the catalog at version 4.
     start_backup_cluster(cluster)
+    restart_backup_daemons(cluster, BINARY, clock_offset_days=0)
     path = add_directory_repository(cluster, cluster.directory / "repository")
     names = create_volumes(cluster, 2, MIB, *GROUP)
     create_backup(cluster, *GROUP, "initial")

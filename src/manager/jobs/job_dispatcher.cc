@@ -33,6 +33,7 @@ void JobDispatcher::handle_heartbeat(ConnectionId id, const proto::WorkerHeartbe
   worker.name = heartbeat.name();
   worker.slot_count = heartbeat.slot_count();
   worker.heartbeat_time = now;
+  worker.supported_version = context_.leader.server.find_software(id)->supported_version();
   worker.supports_prune_stages = heartbeat.supports_prune_stages();
   proto::FromManager reply;
   for (const proto::WorkerHeartbeat::Attempt& attempt : heartbeat.attempts()) {
@@ -85,6 +86,17 @@ std::vector<std::string> JobDispatcher::list_worker_names() const {
   return names;
 }
 
+std::vector<std::string> JobDispatcher::list_outdated_workers(uint32_t version) const {
+  std::vector<std::string> names;
+  for (const auto& [id, worker] : workers_) {
+    if (worker.supported_version < version) {
+      names.push_back(worker.name);
+    }
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
 void JobDispatcher::run_step() {
   expire_attempts();
   for (auto& [id, worker] : workers_) {
@@ -121,7 +133,11 @@ void JobDispatcher::expire_attempts() {
   }
 }
 
-std::string JobDispatcher::find_missing_support(const Worker& worker, const proto::Job& job) {
+std::string JobDispatcher::find_missing_support(const Worker& worker, const proto::Job& job) const {
+  if (const FormatVersion version = context_.leader.state.get_cluster_version();
+      worker.supported_version < version) {
+    return fmt::format("no worker supports cluster_version={}; upgrade one", version);
+  }
   return job.has_prune() && !worker.supports_prune_stages
              ? "a prune needs a worker that is newer than release 0.3.0; upgrade one"
              : "";

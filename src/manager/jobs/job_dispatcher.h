@@ -24,12 +24,15 @@ class JobDispatcher {
   void schedule_dispatch();
 
   std::vector<std::string> list_worker_names() const;
+  // The names of the connected workers that do not support `version`.
+  std::vector<std::string> list_outdated_workers(uint32_t version) const;
 
  private:
   struct Worker {
     std::string name;
     size_t slot_count = 0;
     Instant heartbeat_time;
+    uint32_t supported_version = 0;
     bool supports_prune_stages = false;
     // By repository that it could not access: until when the other workers are preferred.
     std::map<std::string, Instant> avoidance_end_times;
@@ -39,7 +42,7 @@ class JobDispatcher {
   };
 
   // Why `worker` cannot run `job`, or empty.
-  static std::string find_missing_support(const Worker& worker, const proto::Job& job);
+  std::string find_missing_support(const Worker& worker, const proto::Job& job) const;
 
   bool is_silent(const Worker& worker) const;
   bool is_avoided(const Worker& worker, const proto::Job& job) const;

@@ -50,7 +50,7 @@ bool is_changing_primary(const ClusterState& state, const GroupEntry& group, Ins
 
 class StatusService::StatusBuilder {
  public:
-  explicit StatusBuilder(const LeaderContext& context) : context_(context), state_(context.state) {}
+  explicit StatusBuilder(const AdminContext& context) : context_(context), state_(context.state) {}
 
   // Returns false while groups remain.
   bool add_next_groups() {
@@ -378,7 +378,7 @@ class StatusService::StatusBuilder {
     }
   }
 
-  const LeaderContext& context_;
+  const AdminContext& context_;
   const ClusterState& state_;
   proto::ClusterStatus status_;
   AvailabilityAssessment availability_{state_};
@@ -398,7 +398,7 @@ class StatusService::StatusBuilder {
   std::set<std::string> unavailable_volume_names_;
 };
 
-StatusService::StatusService(const LeaderContext& context, const FailureDetector& detector,
+StatusService::StatusService(const AdminContext& context, const FailureDetector& detector,
                              std::function<proto::BackupStatus()> get_backup_status)
     : context_(context),
       detector_(detector),

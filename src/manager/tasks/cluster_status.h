@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "manager/registry/failure_detector.h"
+#include "manager/tasks/admin_task.h"
 
 namespace steadydisk {
 
@@ -13,7 +14,7 @@ namespace steadydisk {
 // loss all groups are unsettled. Requests that arrive during one assessment share the next.
 class StatusService {
  public:
-  StatusService(const LeaderContext& context, const FailureDetector& detector,
+  StatusService(const AdminContext& context, const FailureDetector& detector,
                 std::function<proto::BackupStatus()> get_backup_status);
   ~StatusService();
 
@@ -25,7 +26,7 @@ class StatusService {
 
   void run_step();
 
-  const LeaderContext& context_;
+  const AdminContext& context_;
   const FailureDetector& detector_;
   std::function<proto::BackupStatus()> get_backup_status_;
   std::unique_ptr<StatusBuilder> builder_;

@@ -2,6 +2,7 @@
 
 #include "catalog/revert_intent.h"
 #include "control/software_version.h"
+#include "manager/jobs/job_dispatcher.h"
 #include "manager/registry/cluster_version.h"
 #include "manager/state/group_health.h"
 #include "manager/state/names.h"
@@ -94,7 +95,7 @@ void add_recovery_blockers(const ClusterState& state, proto::UpgradeStatus& stat
   }
 }
 
-proto::UpgradeStatus assess_upgrade(const LeaderContext& context) {
+proto::UpgradeStatus assess_upgrade(const AdminContext& context) {
   proto::UpgradeStatus status;
   status.set_cluster_version(context.state.get_cluster_record().format_version());
   // No member runs below kPreviousVersion, and the checks for the next version need them.
@@ -137,6 +138,16 @@ proto::UpgradeStatus assess_upgrade(const LeaderContext& context) {
     }
   }
   gateways.add_blockers("gateways", status);
+
+  // A worker has no record, so an absent one cannot block. If it is outdated, it gets no job.
+  if (const auto names = context.dispatcher->list_outdated_workers(status.target_version());
+      !names.empty()) {
+    status.add_blockers("workers run an older release: " + format_name_list(names));
+  }
+  // The remaining checks concern what releases before 0.3.0 have left.
+  if (status.cluster_version() >= kRelease03Version) {
+    return status;
+  }
   add_recovery_blockers(context.state, status);
   add_group_blockers(context.state, nodes.has_outdated_daemon(), status);
 
@@ -203,7 +214,7 @@ class FinalizeTask final : public AdminTask {
 
 }  // namespace
 
-void add_upgrade_status(const LeaderContext& context, proto::ClusterStatus& status) {
+void add_upgrade_status(const AdminContext& context, proto::ClusterStatus& status) {
   for (proto::NodeInfo& info : *status.mutable_nodes()) {
     if (const auto* software = find_software(context, context.state.get_node(info.id()))) {
       *info.mutable_software() = *software;

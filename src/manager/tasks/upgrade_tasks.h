@@ -5,7 +5,7 @@
 namespace steadydisk {
 
 // Adds the software of the nodes and gateways that `status` lists, and its UpgradeStatus.
-void add_upgrade_status(const LeaderContext& context, proto::ClusterStatus& status);
+void add_upgrade_status(const AdminContext& context, proto::ClusterStatus& status);
 
 // Raises the cluster version to the newest that this manager supports, if every daemon is running
 // and supports it too. An absent daemon prevents that whatever it last reported, because it may

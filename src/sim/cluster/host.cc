@@ -28,7 +28,7 @@ Host::Host(Environment& environment, std::string name)
   process_.set_max_wake_delay(environment.scenario.max_wake_delay);
   process_.crash();
   if (environment.scenario.has_feature(Feature::kUpgrade)) {
-    install_version(kPreviousVersion);
+    install_version(environment.scenario.previous_version);
   }
 }
 

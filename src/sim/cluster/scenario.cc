@@ -200,9 +200,13 @@ Scenario draw_scenario(Random& random, const FeatureSet& required_features) {
     scenario.layout = {kSmallStripeSize};
   }
   scenario.gateway_thread_count = draw_one_of(random, {0, 0, 1, 3});
-  // The previous release has no encryption.
+  // Release 0.2.1 has no encryption.
   if (scenario.has_feature(Feature::kUpgrade)) {
     scenario.features.erase(Feature::kEncryption);
+    if (random.draw_chance(0.5)) {
+      scenario.previous_version = kRelease03Version;
+      scenario.layout = draw_one_of(random, {scenario.layout, {kSmallStripeSize}});
+    }
   } else if (random.draw_chance(kEncryptionProbability)) {
     scenario.features.insert(Feature::kEncryption);
   }
@@ -221,6 +225,9 @@ std::string format_scenario(const Scenario& scenario) {
       scenario.clones_volumes, scenario.reverts_volumes, scenario.migrates_volumes,
       scenario.resizes_volumes, scenario.regroups_volumes, scenario.layout.stripe_size_bytes);
   text += fmt::format(" gateway_threads={}", scenario.gateway_thread_count);
+  if (scenario.has_feature(Feature::kUpgrade)) {
+    text += fmt::format(" previous_version={}", scenario.previous_version);
+  }
   for (const auto& [name, feature] : list_features_by_name()) {
     text += scenario.has_feature(feature) ? " " + name : "";
   }

@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/version.h"
 #include "group/layout.h"
 #include "io/profiled_device.h"
 #include "sim/cluster/feature.h"
@@ -94,7 +95,8 @@ struct Scenario {
 
   size_t volume_set_count = 1;
   size_t max_region_blocks = 1;
-  size_t gateway_thread_count = 0;  // Of network threads.
+  size_t gateway_thread_count = 0;                    // Of network threads.
+  FormatVersion previous_version = kPreviousVersion;  // Of the older release, with kUpgrade.
   size_t clients_per_gateway = 1;
   size_t queue_depth = 1;
   size_t max_burst_requests = 1;
