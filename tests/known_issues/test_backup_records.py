@@ -1,10 +1,8 @@
 """The catalog's records of backups and jobs after `repository add`, a rollback or a restore."""
 
-
 from known_issues.backup_steps import (
     add_directory_repository, create_backup, create_database, list_jobs, run_backup_command,
-    start_backup_cluster,
-    wait_for_jobs)
+    start_backup_cluster, wait_for_jobs)
 from known_issues.expectations import expect_true, fails_sometimes, poll_until
 from known_issues.steps import list_volume_names, run_catalog_restore
 from support.catalog_backup import back_up_catalog

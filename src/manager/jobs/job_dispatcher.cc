@@ -39,6 +39,7 @@ void JobDispatcher::handle_heartbeat(ConnectionId id, const proto::WorkerHeartbe
   worker.name = heartbeat.name();
   worker.slot_count = heartbeat.slot_count();
   worker.heartbeat_time = now;
+  worker.supported_version = context_.leader.server.find_software(id)->supported_version();
   worker.supports_prune_stages = heartbeat.supports_prune_stages();
   worker.blocked_thread_counts = {heartbeat.blocked_thread_counts().begin(),
                                   heartbeat.blocked_thread_counts().end()};
@@ -103,6 +104,17 @@ std::vector<std::string> JobDispatcher::list_worker_names() const {
   return names;
 }
 
+std::vector<std::string> JobDispatcher::list_outdated_workers(uint32_t version) const {
+  std::vector<std::string> names;
+  for (const auto& [id, worker] : workers_) {
+    if (worker.supported_version < version) {
+      names.push_back(worker.name);
+    }
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
 void JobDispatcher::run_step() {
   expire_attempts();
   for (auto& [id, worker] : workers_) {
@@ -140,7 +152,11 @@ void JobDispatcher::expire_attempts() {
   }
 }
 
-std::string JobDispatcher::find_missing_support(const Worker& worker, const proto::Job& job) {
+std::string JobDispatcher::find_missing_support(const Worker& worker, const proto::Job& job) const {
+  if (const FormatVersion version = context_.leader.state.get_cluster_version();
+      worker.supported_version < version) {
+    return fmt::format("no worker supports cluster_version={}; upgrade one", version);
+  }
   return job.has_prune() && !worker.supports_prune_stages
              ? "a prune needs a worker that is newer than release 0.3.0; upgrade one"
              : "";
@@ -240,7 +256,8 @@ bool JobDispatcher::assign_job(JobEntry& entry, ConnectionId id, const Worker& w
   }
   // Release 0.3.0 would return such a base as its result, even if a schedule will prune it.
   for (proto::JobVolume& volume : *entry.record.mutable_job()->mutable_volumes()) {
-    if (!worker.supports_prune_stages && volume.base_identity() == volume.identity()) {
+    if (worker.supported_version <= kRelease03Version &&
+        volume.base_identity() == volume.identity()) {
       volume.clear_base_snapshot();
       volume.clear_base_identity();
     }
