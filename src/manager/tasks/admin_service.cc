@@ -221,7 +221,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kCreateVolumes:
       return plan_volume_creation(context_, request.create_volumes(), request.request_id());
     case proto::AdminRequest::kDeleteVolumes:
-      return plan_volume_deletion(context_, request.delete_volumes(), request.request_id(), reply);
+      return plan_volume_deletion(context_, request, reply);
     case proto::AdminRequest::kAttachVolumes:
       return plan_attachment(context_, request.attach_volumes());
     case proto::AdminRequest::kDetachVolumes:
@@ -245,9 +245,9 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kSetConsistencyGroup:
       return plan_consistency_group_change(context_, request.set_consistency_group());
     case proto::AdminRequest::kLimitVolumes:
-      return plan_limit_change(context_, request.limit_volumes());
+      return plan_limit_change(context_, request);
     case proto::AdminRequest::kChangeNodes:
-      return plan_node_change(context_, request.change_nodes());
+      return plan_node_change(context_, request);
     case proto::AdminRequest::kCheckNodeStop:
       return plan_stop_check(context_, request.check_node_stop());
     case proto::AdminRequest::kLocateVolume:

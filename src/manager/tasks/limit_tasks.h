@@ -6,6 +6,6 @@ namespace steadydisk {
 
 // Sets the IOPS and bandwidth limits of volumes, and waits until their gateways enforce them.
 Result<AdminTasks> plan_limit_change(const AdminContext& context,
-                                     const proto::LimitVolumes& request);
+                                     const proto::AdminRequest& request);
 
 }  // namespace steadydisk

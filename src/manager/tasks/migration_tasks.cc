@@ -181,7 +181,7 @@ class MigrationTask : public AdminTask {
     return Result<>{};
   }
 
-  std::optional<uint64_t> migration_id_;  // Set once the task waits for that migration's outcome.
+  std::optional<uint64_t> migration_id_;  // Set while a later migration fails the task.
 
  private:
   VolumeId volume_id_;
@@ -371,7 +371,10 @@ class StartMigrationTask final : public MigrationTask {
 
 class FinishMigrationTask final : public MigrationTask {
  public:
-  using MigrationTask::MigrationTask;
+  FinishMigrationTask(const AdminContext& context, const VolumeState& volume)
+      : MigrationTask(context, volume) {
+    migration_id_ = volume.record.migration().id();
+  }
 
  private:
   Outcome advance_migration(VolumeState& volume, bool is_expired) override {
@@ -389,6 +392,7 @@ class FinishMigrationTask final : public MigrationTask {
         return confirmed;  // A restored catalog may lack a later migration.
       }
       is_handed_over_ = true;
+      migration_id_.reset();
     }
     Outcome fenced = wait_for_fences(volume, is_expired);
     return fenced && *fenced ? finish_after(gateway_wait_, is_expired) : fenced;

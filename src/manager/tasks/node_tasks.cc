@@ -7,6 +7,7 @@
 #include "manager/registry/failure_detector.h"
 #include "manager/state/names.h"
 #include "manager/state/node_space.h"
+#include "manager/tasks/request_order.h"
 #include "manager/tasks/stop_check_task.h"
 
 namespace steadydisk {
@@ -209,14 +210,19 @@ Result<> check_change(const ClusterState& state, const Nodes& nodes,
 
 class ChangeNodeTask final : public AdminTask {
  public:
-  ChangeNodeTask(const AdminContext& context, NodeState& node, const proto::ChangeNodes& request)
+  ChangeNodeTask(const AdminContext& context, NodeState& node, const proto::AdminRequest& request)
       : AdminTask(context, node.record.name()),
         node_(node),
-        action_(request.action()),
-        is_forced_(request.force()),
-        maintenance_seconds_(static_cast<int64_t>(request.maintenance_seconds())) {}
+        order_(copy_order_fields(request)),
+        action_(request.change_nodes().action()),
+        is_forced_(request.change_nodes().force()),
+        maintenance_seconds_(static_cast<int64_t>(request.change_nodes().maintenance_seconds())) {}
 
   Outcome advance_task(bool is_expired) override {
+    if (Result<> current = check_stamp(order_, node_.record.stamp(), "node", get_subject());
+        !current && !is_recorded_) {
+      return current;
+    }
     if (action_ == proto::ChangeNodes::REMOVE) {
       return advance_removal();
     }
@@ -284,6 +290,7 @@ class ChangeNodeTask final : public AdminTask {
   }
 
   NodeState& node_;  // Nodes are never erased.
+  proto::AdminRequest order_;
   Action action_;
   bool is_forced_;
   int64_t maintenance_seconds_;
@@ -294,10 +301,11 @@ class ChangeNodeTask final : public AdminTask {
 }  // namespace
 
 Result<AdminTasks> plan_node_change(const AdminContext& context,
-                                    const proto::ChangeNodes& request) {
-  const bool is_removal = request.action() == proto::ChangeNodes::REMOVE;
-  return find_nodes(context.state, request.names(), is_removal).and_then([&](const Nodes& nodes) {
-    return check_change(context.state, nodes, request).map([&] {
+                                    const proto::AdminRequest& request) {
+  const proto::ChangeNodes& change = request.change_nodes();
+  const bool is_removal = change.action() == proto::ChangeNodes::REMOVE;
+  return find_nodes(context.state, change.names(), is_removal).and_then([&](const Nodes& nodes) {
+    return check_change(context.state, nodes, change).map([&] {
       AdminTasks tasks;
       for (NodeState* node : nodes) {
         tasks.push_back(std::make_unique<ChangeNodeTask>(context, *node, request));

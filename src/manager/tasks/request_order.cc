@@ -289,6 +289,7 @@ void cancel_opposite_changes(const Request& request, const Subject& subject) {
   } else if (request.has_migrate_volumes() &&
              request.migrate_volumes().action() == proto::MigrateVolumes::START) {
     changes.cancel_changes(PendingChange::kAbort);
+    changes.cancel_changes(PendingChange::kDetach);
   }
 }
 
@@ -430,6 +431,15 @@ Result<> check_stamp(const Request& request, const proto::RequestStamp& stamp,
     return refuse_outdated_request(kind, name, "changed");
   }
   return {};
+}
+
+Request copy_order_fields(const Request& request) {
+  Request copy;
+  copy.set_request_id(request.request_id());
+  if (request.has_issue_clock()) {
+    *copy.mutable_issue_clock() = request.issue_clock();
+  }
+  return copy;
 }
 
 proto::RequestStamp make_stamp(ClusterState& state, const Request& request,

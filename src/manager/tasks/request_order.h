@@ -35,6 +35,9 @@ std::vector<VolumeId> stamp_subjects(ClusterState& state, const proto::AdminRequ
 // The same for a subject that is not in the ClusterState.
 Result<> check_stamp(const proto::AdminRequest& request, const proto::RequestStamp& stamp,
                      std::string_view kind, std::string_view name);
+// Tasks start long after their request's admission, so each checks its subject's stamp again before
+// its change. This is the part of the request that they need for check_stamp().
+proto::AdminRequest copy_order_fields(const proto::AdminRequest& request);
 // `event` is the past participle of what the other request has done.
 Result<> refuse_outdated_request(std::string_view kind, std::string_view name,
                                  std::string_view event);

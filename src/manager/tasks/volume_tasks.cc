@@ -10,6 +10,7 @@
 #include "manager/tasks/listing.h"
 #include "manager/tasks/orchestrator_requests.h"
 #include "manager/tasks/request_ledger.h"
+#include "manager/tasks/request_order.h"
 #include "manager/tasks/size_query.h"
 
 namespace steadydisk {
@@ -320,15 +321,24 @@ class CreateVolumeTask final : public AdminTask {
 
 class DeleteVolumeTask final : public AdminTask {
  public:
-  DeleteVolumeTask(const AdminContext& context, const VolumeState& volume, bool is_forced)
+  DeleteVolumeTask(const AdminContext& context, const VolumeState& volume,
+                   const proto::AdminRequest& request)
       : AdminTask(context, volume.record.name()),
         volume_id_(volume.record.id()),
-        is_forced_(is_forced) {}
+        is_forced_(request.delete_volumes().force()),
+        order_(copy_order_fields(request)) {}
 
   Outcome advance_task(bool is_expired) override {
     VolumeState* volume = state_.find_volume(volume_id_);
     if (volume == nullptr) {
       return Result<>{};
+    }
+    const proto::VolumeRecord& record = volume->record;
+    for (const proto::RequestStamp* stamp : {&record.attachment_stamp(), &record.size_stamp(),
+                                             &record.limit_stamp(), &record.label_stamp()}) {
+      if (Result<> current = check_stamp(order_, *stamp, "volume", get_subject()); !current) {
+        return current;
+      }
     }
     if (Outcome confirmed = gate_.check_volume_ready(*volume, VolumeAction::kDelete, is_expired);
         !is_forced_ && (!confirmed || !*confirmed)) {
@@ -340,6 +350,7 @@ class DeleteVolumeTask final : public AdminTask {
  private:
   VolumeId volume_id_;
   bool is_forced_;
+  proto::AdminRequest order_;
 };
 
 Result<> validate_creation(ClusterState& state, const proto::CreateVolumes& request,
@@ -422,35 +433,36 @@ Result<AdminTasks> plan_volume_creation(const AdminContext& context,
 }
 
 Result<AdminTasks> plan_volume_deletion(const AdminContext& context,
-                                        const proto::DeleteVolumes& request, uint64_t request_id,
+                                        const proto::AdminRequest& request,
                                         proto::AdminReply& reply) {
-  if (Result<> valid = validate_name_list({request.names().begin(), request.names().end()});
+  const proto::DeleteVolumes& deletion = request.delete_volumes();
+  if (Result<> valid = validate_name_list({deletion.names().begin(), deletion.names().end()});
       !valid) {
     return tl::unexpected(valid.error());
   }
-  const proto::DeletionRecord* first_attempt = context.state.find_deletion(request_id);
+  const proto::DeletionRecord* first_attempt = context.state.find_deletion(request.request_id());
   AdminTasks tasks;
-  for (int index = 0; index < request.names_size(); ++index) {
-    const std::string& name = request.names(index);
+  for (int index = 0; index < deletion.names_size(); ++index) {
+    const std::string& name = deletion.names(index);
     const VolumeState* volume = context.state.find_volume(name);
     if (first_attempt != nullptr &&
         (volume == nullptr || volume->record.id() >= first_attempt->next_id())) {
       continue;
     }
-    if (volume == nullptr && request.if_exists()) {
+    if (volume == nullptr && deletion.if_exists()) {
       reply.add_unchanged_name_indexes(index);
       continue;
     }
     if (volume == nullptr) {
       return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name);
     }
-    if (Result<> deletable = check_deletable(*volume, request.force()); !deletable) {
+    if (Result<> deletable = check_deletable(*volume, deletion.force()); !deletable) {
       return tl::unexpected(deletable.error());
     }
-    tasks.push_back(std::make_unique<DeleteVolumeTask>(context, *volume, request.force()));
+    tasks.push_back(std::make_unique<DeleteVolumeTask>(context, *volume, request));
   }
   if (first_attempt == nullptr) {
-    context.state.add_deletion(request_id);
+    context.state.add_deletion(request.request_id());
   }
   return tasks;
 }

@@ -13,7 +13,7 @@ Result<> check_consistency_group_size(ClusterState& state, const std::string& na
 Result<AdminTasks> plan_volume_creation(const AdminContext& context,
                                         const proto::CreateVolumes& request, uint64_t request_id);
 Result<AdminTasks> plan_volume_deletion(const AdminContext& context,
-                                        const proto::DeleteVolumes& request, uint64_t request_id,
+                                        const proto::AdminRequest& request,
                                         proto::AdminReply& reply);
 
 // Fails if the volume is attached or has snapshots. `is_forced` is DeleteVolumes.force.
