@@ -22,6 +22,7 @@ constexpr Duration kPollInterval = 200ms;
 struct CatalogArguments {
   std::string backup_path;
   std::optional<std::string> host_directory;
+  uint64_t restore_number = 1;
 };
 
 Result<> wait_for_merge(const CommandContext& context) {
@@ -42,30 +43,33 @@ Result<> run_restore(const CommandContext& context, const CatalogArguments& argu
   const std::filesystem::path directory = config_path.parent_path() / ".";
   const Result<LocalCluster> cluster = LocalCluster::open_cluster(directory);
   const bool is_local = cluster && !config_path.empty() && !arguments.host_directory;
-  const Result<std::filesystem::path> former_path =
+  const Result<EtcdRestore> result =
       is_local ? restore_local_cluster(directory, arguments.backup_path)
                : restore_control_host(arguments.host_directory.value_or(kDefaultHostDirectory),
-                                      arguments.backup_path);
+                                      arguments.backup_path, arguments.restore_number);
   // The merge needs the answer of at least one node.
   const bool can_merge =
       is_local && std::ranges::any_of(cluster->list_processes(), [](const ClusterProcess& process) {
         return process.role == "node" && process.pid;
       });
-  return former_path
+  return result
       .and_then([&](const auto&) { return can_merge ? wait_for_merge(context) : Result<>(); })
       .map([&] {
         if (context.is_json) {
           print_json({{"restored", arguments.backup_path},
-                      {"former_data_directory", former_path->string()}});
+                      {"former_data_directory", result->former_directory.string()},
+                      {"restore_number", result->restore_number}});
           return;
         }
         fmt::print("restored {}\n", arguments.backup_path);
-        if (!former_path->empty()) {
-          fmt::print("etcd's former data is now in {}\n", former_path->string());
+        if (!result->former_directory.empty()) {
+          fmt::print("etcd's former data is now in {}\n", result->former_directory.string());
         }
         if (!is_local) {
           fmt::print(
-              "restore the same file on every control host, then start etcd and the managers\n");
+              "restore the same file with --restore-number {} on every control host, then start "
+              "etcd and the managers\n",
+              result->restore_number);
         }
       });
 }
@@ -86,6 +90,11 @@ void add_catalog_commands(CLI::App& app, CommandContext& context) {
       .add_option("--host-directory", arguments->host_directory,
                   fmt::format("Of the control host; default: {}", kDefaultHostDirectory))
       ->type_name("DIR");
+  restore
+      .add_option("--restore-number", arguments->restore_number,
+                  "Equal on all hosts, and not used with FILE before; default: the lowest that is "
+                  "unused on this host")
+      ->check(CLI::Range(int64_t{1}, INT64_MAX));
 }
 
 }  // namespace steadydisk

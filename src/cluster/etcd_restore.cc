@@ -9,6 +9,8 @@
 
 #include <csignal>
 #include <map>
+#include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <utility>
@@ -18,6 +20,7 @@
 #include "catalog/restore_marker.h"
 #include "cluster/cluster_layout.h"
 #include "cluster/detached_process.h"
+#include "cluster/etcd_log.h"
 #include "cluster/local_cluster.h"
 #include "cluster/socket_probe.h"
 #include "posix/files.h"
@@ -44,8 +47,10 @@ struct EtcdMember {
 // so a temporary server takes the marker, and its snapshot is restored instead.
 class StagedRestore {
  public:
-  explicit StagedRestore(EtcdMember member)
-      : member_(std::move(member)), directory_(member_.data_directory.string() + ".restore") {}
+  StagedRestore(EtcdMember member, uint64_t restore_number)
+      : member_(std::move(member)),
+        directory_(member_.data_directory.string() + ".restore"),
+        restore_number_(restore_number) {}
   StagedRestore(const StagedRestore&) = delete;
   StagedRestore& operator=(const StagedRestore&) = delete;
   ~StagedRestore() {
@@ -61,12 +66,7 @@ class StagedRestore {
           return restore_snapshot({fs::absolute(backup_path), "--data-dir=edit"});
         })
         .and_then([&] { return save_marked_snapshot(); })
-        .and_then([&](const std::string& token) {
-          return restore_snapshot({"marked.db", "--data-dir=result", "--name=" + member_.name,
-                                   "--initial-cluster=" + member_.initial_cluster,
-                                   "--initial-cluster-token=" + token,
-                                   "--initial-advertise-peer-urls=" + member_.peer_url});
-        })
+        .and_then([&](const std::string& token) { return build_result(token); })
         .and_then([&] {
           return run_command({"chown", "-R", "--reference", member_.owner_reference, "result"});
         })
@@ -79,7 +79,7 @@ class StagedRestore {
         });
   }
 
-  Result<fs::path> install_directory() {
+  Result<EtcdRestore> install_directory() {
     const fs::path& target = member_.data_directory;
     std::error_code error;
     fs::path former_path;
@@ -95,10 +95,57 @@ class StagedRestore {
     if (error) {
       return make_system_error(error.value(), "replace", target.string());
     }
-    return run_command({"sync", target.parent_path()}).map([&] { return former_path; });
+    return run_command({"sync", target.parent_path()}).map([&] {
+      return EtcdRestore{former_path, restore_number_};
+    });
   }
 
  private:
+  // The etcd clusters in which this host has had a leader, from its present and former data.
+  std::set<uint64_t> list_used_cluster_ids() const {
+    const std::string name = member_.data_directory.filename();
+    std::set<uint64_t> ids;
+    std::error_code ignored_error;
+    for (const auto& entry :
+         fs::directory_iterator(member_.data_directory.parent_path(), ignored_error)) {
+      if (const std::string entry_name = entry.path().filename();
+          entry_name == name || entry_name.starts_with(name + ".old-")) {
+        if (const auto log = read_etcd_log(entry.path()); log && !log->is_unused) {
+          ids.insert(log->cluster_id);
+        }
+      }
+    }
+    return ids;
+  }
+
+  // A member that is down may have the log of a used cluster. With the same cluster id it would be
+  // accepted, and that log would replace the restored one. So each reuse raises restore_number_.
+  Result<> build_result(const std::string& backup_token) {
+    const std::set<uint64_t> used_ids = list_used_cluster_ids();
+    for (;; ++restore_number_) {
+      std::error_code ignored_error;
+      fs::remove_all(directory_ / "result", ignored_error);
+      // The first restore has the token of release 0.3.0.
+      const std::string token =
+          restore_number_ == 1 ? backup_token : fmt::format("{}-{}", backup_token, restore_number_);
+      if (Result<> restored = restore_snapshot(
+              {"marked.db", "--data-dir=result", "--name=" + member_.name,
+               "--initial-cluster=" + member_.initial_cluster, "--initial-cluster-token=" + token,
+               "--initial-advertise-peer-urls=" + member_.peer_url});
+          !restored) {
+        return restored;
+      }
+      const std::optional<EtcdLogSummary> log = read_etcd_log(directory_ / "result");
+      if (!log) {
+        return make_error(ErrorCode::kUnsupportedVersion,
+                          "the log that this version of etcd writes has no readable cluster id");
+      }
+      if (!used_ids.contains(log->cluster_id)) {
+        return {};
+      }
+    }
+  }
+
   // Removes the files of an interrupted run.
   Result<> clear_directory() {
     return create_private_directory(directory_)
@@ -106,9 +153,7 @@ class StagedRestore {
         .map([&](FileDescriptor lock) {
           lock_ = std::move(lock);
           std::error_code ignored_error;
-          for (const char* name : {"edit", "result"}) {
-            fs::remove_all(directory_ / name, ignored_error);
-          }
+          fs::remove_all(directory_ / "edit", ignored_error);
         });
   }
 
@@ -220,6 +265,7 @@ class StagedRestore {
 
   EtcdMember member_;
   fs::path directory_;
+  uint64_t restore_number_;
   FileDescriptor lock_;
   std::string output_;
 };
@@ -244,11 +290,19 @@ Result<> check_manager_stopped(const fs::path& config_path) {
   }
 }
 
+// As systemd reads a value. `etcdctl member add` prints its settings with quotes.
+std::string unquote_value(absl::string_view text) {
+  text = absl::StripAsciiWhitespace(text);
+  const bool is_quoted = text.size() >= 2 && text.front() == text.back() &&
+                         (text.front() == '"' || text.front() == '\'');
+  return std::string(is_quoted ? text.substr(1, text.size() - 2) : text);
+}
+
 Result<EtcdMember> parse_member(const fs::path& host_directory, const std::string& environment) {
   std::map<std::string, std::string> values;
   for (const absl::string_view line : absl::StrSplit(environment, '\n')) {
     const std::pair<std::string, std::string> entry = absl::StrSplit(line, absl::MaxSplits('=', 1));
-    values[entry.first] = entry.second;
+    values[std::string(absl::StripAsciiWhitespace(entry.first))] = unquote_value(entry.second);
   }
   EtcdMember member{values["ETCD_NAME"], values["ETCD_DATA_DIR"],
                     values["ETCD_INITIAL_ADVERTISE_PEER_URLS"], values["ETCD_INITIAL_CLUSTER"],
@@ -263,11 +317,12 @@ Result<EtcdMember> parse_member(const fs::path& host_directory, const std::strin
 
 }  // namespace
 
-Result<fs::path> restore_control_host(const fs::path& host_directory, const fs::path& backup_path) {
+Result<EtcdRestore> restore_control_host(const fs::path& host_directory,
+                                         const fs::path& backup_path, uint64_t min_restore_number) {
   return read_file(host_directory / "etcd.env")
       .and_then([&](const std::string& text) { return parse_member(host_directory, text); })
       .and_then([&](const EtcdMember& member) {
-        StagedRestore restore(member);
+        StagedRestore restore(member, min_restore_number);
         return check_stopped("etcd", member.peer_url.substr(member.peer_url.rfind('/') + 1))
             .and_then([&] { return check_manager_stopped(host_directory / "manager.toml"); })
             .and_then([&] { return restore.prepare_directory(backup_path); })
@@ -275,8 +330,8 @@ Result<fs::path> restore_control_host(const fs::path& host_directory, const fs::
       });
 }
 
-Result<fs::path> restore_local_cluster(const fs::path& cluster_directory,
-                                       const fs::path& backup_path) {
+Result<EtcdRestore> restore_local_cluster(const fs::path& cluster_directory,
+                                          const fs::path& backup_path) {
   const Result<LocalCluster> cluster = LocalCluster::open_cluster(cluster_directory);
   const Result<ClusterLayout> layout = cluster.and_then([](const LocalCluster& opened) {
     return ClusterLayout::load_layout(opened.get_client_config_path().parent_path());
@@ -303,12 +358,13 @@ Result<fs::path> restore_local_cluster(const fs::path& cluster_directory,
   const std::string peer_url =
       (layout->get_manifest().has_tls ? "https://" : "http://") + layout->get_etcd_peer_address();
   StagedRestore restore({id.get_name(), layout->get_data_directory(id), peer_url,
-                         id.get_name() + "=" + peer_url, layout->get_manifest_path()});
+                         id.get_name() + "=" + peer_url, layout->get_manifest_path()},
+                        /*restore_number=*/1);
   return restore.prepare_directory(backup_path)
       .and_then([&] { return visit_control_processes(kill_process); })
       .and_then([&] { return restore.install_directory(); })
-      .and_then([&](const fs::path& former_path) {
-        return visit_control_processes(start_process).map([&] { return former_path; });
+      .and_then([&](const EtcdRestore& result) {
+        return visit_control_processes(start_process).map([&] { return result; });
       });
 }
 

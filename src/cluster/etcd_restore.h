@@ -1,20 +1,28 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 #include "base/result.h"
 
 // Replaces the data of an etcd member with a backup that has the restore marker, so no manager can
-// lead that catalog unwarned. The functions block, change nothing if the backup is unusable, and
-// return the new name of the former data directory, which is empty if there was none.
+// lead that catalog unwarned. The functions block, and change nothing if the backup is unusable.
 namespace steadydisk {
 
+struct EtcdRestore {
+  std::filesystem::path former_directory;  // The former data's new name. Empty if there was none.
+  // Members accept each other only with the same backup and number. It skips the numbers with which
+  // this host has used the backup.
+  uint64_t restore_number = 0;
+};
+
 // For the member that `host_directory`/etcd.env describes. Fails while it or the manager runs.
-Result<std::filesystem::path> restore_control_host(const std::filesystem::path& host_directory,
-                                                   const std::filesystem::path& backup_path);
+Result<EtcdRestore> restore_control_host(const std::filesystem::path& host_directory,
+                                         const std::filesystem::path& backup_path,
+                                         uint64_t min_restore_number);
 
 // Stops the cluster's etcd and managers, and starts them on the backup.
-Result<std::filesystem::path> restore_local_cluster(const std::filesystem::path& cluster_directory,
-                                                    const std::filesystem::path& backup_path);
+Result<EtcdRestore> restore_local_cluster(const std::filesystem::path& cluster_directory,
+                                          const std::filesystem::path& backup_path);
 
 }  // namespace steadydisk

@@ -148,6 +148,10 @@ struct PendingGrant {
   bool operator==(const PendingGrant&) const = default;
 };
 
+// The import_base_epoch of a mark without an unfinished import, if a standby has imported the
+// volume's contents. Release 0.3.0 ignores it, as it does any epoch without a snapshot.
+inline constexpr SnapshotEpoch kStandbyImportEpoch = UINT64_MAX;
+
 // What a volume's groups keep of its catalog record, so that a restored catalog can learn it.
 struct CatalogMark {
   uint64_t revision = 0;  // Rises with each mark. A catalog with a lower one is out of date.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "base/tenant_name.h"
@@ -53,6 +54,7 @@ class CatalogMerge {
     name_volumes();
     add_missing_tenants();
     skip_unknown_ids(*catalog_.cluster, find_highest_id(), random_bits);
+    recover_group_names();
     merge_consistency_groups();
     pack_volumes();
     record_unknown_objects(catalog_, inventory_);
@@ -65,19 +67,22 @@ class CatalogMerge {
   }
 
  private:
-  // True if a process that missed the previous merge can still return, and so start this one.
+  // True if a process that missed the previous merge may have started this one. A removed process
+  // counts only if it has returned.
   bool awaits_silent_process() const {
     const proto::ClusterRecord& cluster = *catalog_.cluster;
     const auto is_node_awaited = [&](const proto::NodeRecord& node) {
-      return !node.is_replaced() && std::ranges::count(cluster.silent_node_ids(), node.id()) > 0;
+      return (!node.is_replaced() || inventory_.nodes.contains(node.store_id())) &&
+             std::ranges::count(cluster.silent_node_ids(), node.id()) > 0;
     };
-    const auto is_gateway_awaited = [&](const proto::GatewayRecord& gateway) {
-      return !gateway.is_removed() &&
-             std::ranges::count(cluster.silent_gateway_names(), gateway.name()) > 0;
+    const auto is_gateway_awaited = [&](const std::string& name) {
+      const auto record = std::ranges::find(catalog_.gateways, name, &proto::GatewayRecord::name);
+      return (record != catalog_.gateways.end() && !record->is_removed()) ||
+             inventory_.gateways.contains(name);
     };
     return !cluster.is_from_backup() &&
            (std::ranges::any_of(catalog_.nodes, is_node_awaited) ||
-            std::ranges::any_of(catalog_.gateways, is_gateway_awaited));
+            std::ranges::any_of(cluster.silent_gateway_names(), is_gateway_awaited));
   }
 
   void unpack_volumes() {
@@ -128,6 +133,9 @@ class CatalogMerge {
       for (const proto::VolumeAssignment& assignment : gateway.volumes()) {
         const uint64_t id = assignment.volume_id();
         highest_id_ = std::max({highest_id_, id, assignment.limit_stamp_id()});
+        for (const proto::SnapshotExport& snapshot : assignment.snapshots()) {
+          highest_id_ = std::max(highest_id_, snapshot.id());
+        }
         if (volumes_.contains(id) || !was_object_deleted(*catalog_.cluster, id, id)) {
           add_evidence(id).assignments[name] = &assignment;
         }
@@ -179,18 +187,40 @@ class CatalogMerge {
            });
   }
 
+  // A silent store whose name an answering one has taken is a replaced disk. The leader records
+  // that at the new store's registration.
+  bool is_disk_replaced(uint32_t node_id) const {
+    const proto::NodeRecord& node = catalog_.nodes[node_id - 1];
+    return !node.name().empty() && std::ranges::any_of(inventory_.nodes, [&](const auto& entry) {
+      return entry.second.registration.name() == node.name();
+    });
+  }
+
   // Only if no copy remains. Its groups may have moved to any silent node. A gateway that was down
   // may still list the volume, and so may one to which this catalog has assigned it again.
   bool was_deleted(const VolumeRecords& records, const VolumeEvidence& evidence) const {
+    const auto is_node_known = [&](const proto::MemberRecord& voter) {
+      return voter.node_id() - 1 < catalog_.nodes.size();
+    };
     const auto has_answered = [&](const proto::MemberRecord& voter) {
-      return voter.node_id() - 1 < catalog_.nodes.size() &&
+      return is_node_known(voter) &&
              inventory_.nodes.contains(catalog_.nodes[voter.node_id() - 1].store_id());
     };
-    return evidence.replicas.empty() && catalog_.cluster->silent_node_ids().empty() &&
-           !is_being_created(records) &&
-           std::ranges::all_of(records.groups, [&](const proto::GroupRecord& group) {
-             return std::ranges::all_of(group.voters(), has_answered);
-           });
+    const auto is_copy_absent = [&](const proto::MemberRecord& voter) {
+      return has_answered(voter) || (is_node_known(voter) && is_disk_replaced(voter.node_id()));
+    };
+    // A replaced disk can return, so the absence from such disks alone shows no deletion.
+    const auto has_quorum_answered = [&](const proto::GroupRecord& group) {
+      return std::ranges::count_if(group.voters(), std::not_fn(has_answered)) < 2;
+    };
+    return evidence.replicas.empty() && !is_being_created(records) &&
+           std::ranges::all_of(catalog_.cluster->silent_node_ids(),
+                               [&](uint32_t node_id) { return is_disk_replaced(node_id); }) &&
+           std::ranges::all_of(records.groups,
+                               [&](const proto::GroupRecord& group) {
+                                 return std::ranges::all_of(group.voters(), is_copy_absent);
+                               }) &&
+           (records.groups.empty() || std::ranges::any_of(records.groups, has_quorum_answered));
   }
 
   std::optional<uint64_t> find_epoch(const proto::SnapshotReference& reference) const {
@@ -295,6 +325,21 @@ class CatalogMerge {
     for (proto::VolumeRecord* volume : newest_first) {
       if (volume->name().empty()) {
         volume->set_name(add_recovered_name(names, volume->id()));
+      }
+    }
+  }
+
+  // A group that the catalog lacks is newer, so it takes the name from any other.
+  void recover_group_names() {
+    for (const auto& [id, records] : volumes_) {
+      const uint64_t group_id = records.volume.consistency_group_id();
+      const auto& assignments = evidence_[id].assignments;
+      if (const auto owner = assignments.find(records.volume.gateway());
+          owner != assignments.end() && owner->second->consistency_group_id() == group_id &&
+          !owner->second->consistency_group().empty() && !group_names_.contains(group_id)) {
+        const std::string& name = owner->second->consistency_group();
+        std::erase_if(group_names_, [&](const auto& entry) { return entry.second == name; });
+        group_names_[group_id] = name;
       }
     }
   }

@@ -3,11 +3,14 @@
 #include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "base/check.h"
 #include "base/version.h"
 #include "catalog/catalog_mark.h"
 #include "catalog/grant_margin.h"
 #include "catalog/record_checker.h"
+#include "group/log_entry.h"
 
 namespace steadydisk {
 namespace {
@@ -58,6 +61,22 @@ class CatalogMergeTest : public testing::Test {
   // The next merge starts from the result of this one.
   void apply_merge() { catalog_ = merge_inventory(catalog_, inventory_, 0, 0); }
   CatalogContents& get_catalog() { return catalog_; }
+  ClusterInventory& get_inventory() { return inventory_; }
+  // Two members of the group of "v" report `fields`.
+  void add_quorum_answer(const std::string& fields) {
+    for (const uint32_t node_id : {1, 2}) {
+      add_answer(node_id, fmt::format("replicas {{ group_id: 20 member_id: {} {} "
+                                      "voters {{ id: 21 node_id: 1 }} label {{ volume_id: 10 }} }}",
+                                      20 + node_id, fields));
+    }
+  }
+  // A store with another id answers under the node's name.
+  void replace_disk(uint32_t node_id) {
+    const std::string name = fmt::format("node-{}", node_id);
+    catalog_.nodes[node_id - 1].set_name(name);
+    inventory_.nodes.erase(node_id);
+    inventory_.nodes[100 + node_id].registration.set_name(name);
+  }
   uint64_t merge_next_id() const {
     return merge_inventory(catalog_, inventory_, 0, 0).cluster->next_id();
   }
@@ -165,6 +184,99 @@ TEST_F(CatalogMergeTest, RemovedSilentNodeKeepsNoJob) {
   get_catalog().jobs.push_back(parse_message<proto::JobRecord>("job { restore {} }"));
   apply_merge();
   EXPECT_EQ(get_catalog().jobs.size(), 0);
+}
+
+TEST_F(CatalogMergeTest, ReturnOfARemovedGatewayKeepsTheJobsSinceTheLastMerge) {
+  get_catalog().cluster->add_silent_gateway_names("gateway");
+  get_catalog().jobs.push_back(parse_message<proto::JobRecord>("job { restore {} }"));
+  get_inventory().gateways["gateway"] = {};
+  apply_merge();
+  EXPECT_EQ(get_catalog().jobs.size(), 1);
+}
+
+// A new kind also needs a line in CatalogRestorer::list_changes() if its rule changes it.
+TEST_F(CatalogMergeTest, EveryRecordKindHasARule) {
+  auto& [cluster, nodes, gateways, volumes, stripes, snapshots, deletions, schedules, repositories,
+         lineages, batches, jobs, standbys, tenants, requests, converted_records] = get_catalog();
+  add_quorum_answer("generation: 3 snapshot_epoch: 1 live_epochs: 1 live_sizes: 4096");
+  get_inventory().nodes[1].inventory.set_highest_node_id(7);
+  get_inventory().gateways["gateway"] = {};
+  snapshots = {parse_message<proto::SnapshotRecord>("id: 30 volume_id: 10 epoch: 1 is_shared: 1")};
+  batches = {parse_message<proto::JobBatch>("kind: 'prune' job_count: 1")};
+  jobs = {parse_message<proto::JobRecord>("job { prune {} }")};
+  deletions.emplace_back();
+  schedules.emplace_back();
+  repositories.emplace_back();
+  lineages.emplace_back();
+  standbys.emplace_back();
+  tenants.emplace_back();
+  requests.emplace_back();
+  apply_merge();
+  const std::map<std::string, bool> outcomes = {
+      {"ClusterRecord", cluster->next_id() > 100},
+      {"NodeRecord", nodes.size() == 7},
+      {"GatewayRecord", gateways.size() == 1},
+      {"VolumeRecord", volumes.at(0).snapshot_epoch() == 1},
+      {"StripeRecord", stripes.at(0).groups(0).generation() >= 3},
+      {"SnapshotRecord", !snapshots.at(0).is_shared()},
+      {"Schedule", schedules.at(0).is_retention_paused()},
+      {"Repository",
+       repositories.at(0).is_pruning_paused() && repositories.at(0).is_lock_unconfirmed()},
+      {"LineageRecord", lineages.at(0).needs_full_backup()},
+      {"JobBatch", batches.at(0).failed_count() == 1},
+      {"JobRecord", jobs.empty()},
+      {"Standby", standbys.at(0).is_paused()},
+      // These start nothing, and are kept.
+      {"DeletionRecord", deletions.size() == 1},
+      {"TenantRecord", tenants.size() == 1},
+      {"RequestRecord", requests.size() == 1}};
+  for (const auto& [kind, has_rule_applied] : outcomes) {
+    EXPECT_TRUE(has_rule_applied) << kind;
+  }
+  // These are parts of other records, or are rewritten by the running managers.
+  const std::set<std::string> other_names = {"GroupRecord", "MemberRecord", "MigrationRecord",
+                                             "LeaderRecord", "ManagerRecord"};
+  const google::protobuf::FileDescriptor& file = *proto::ClusterRecord::descriptor()->file();
+  for (int index = 0; index < file.message_type_count(); ++index) {
+    const std::string& name = file.message_type(index)->name();
+    EXPECT_TRUE(!name.ends_with("Record") || outcomes.contains(name) || other_names.contains(name))
+        << name << " has no rule for a catalog restore";
+  }
+}
+
+TEST_F(CatalogMergeTest, ReplacedDisksShowNoDeletionWithoutAQuorumOfVoters) {
+  for (uint32_t node_id = 1; node_id <= 6; ++node_id) {
+    add_answer(node_id);
+  }
+  replace_disk(1);
+  replace_disk(6);
+  EXPECT_EQ(merge_volumes().size(), 0);
+  replace_disk(2);
+  EXPECT_EQ(merge_volumes().size(), 1);
+}
+
+TEST_F(CatalogMergeTest, SnapshotThatNoGatewayReportsHasTheTimeOfItsPredecessor) {
+  add_quorum_answer("snapshot_epoch: 2 live_epochs: [1, 2] live_sizes: [4096, 4096]");
+  EXPECT_EQ(merge_inventory(get_catalog(), get_inventory(), 900, 0)
+                .snapshots.at(1)
+                .created_unix_seconds(),
+            1);
+  get_catalog().snapshots = {parse_message<proto::SnapshotRecord>(
+      "id: 30 volume_id: 10 epoch: 1 created_unix_seconds: 500")};
+  const CatalogContents merged = merge_inventory(get_catalog(), get_inventory(), 900, 0);
+  EXPECT_EQ(merged.snapshots.at(1).created_unix_seconds(), 500);
+  EXPECT_EQ(merged.volumes.at(0).lost_snapshot_unix_seconds(), 900);
+}
+
+TEST_F(CatalogMergeTest, ImportOfAStandbyIsLostUnlessItHasARecordOrWasPromoted) {
+  const std::string mark =
+      fmt::format("catalog_mark {{ revision: 2 }} import_base_epoch: {}", kStandbyImportEpoch);
+  add_quorum_answer(mark + " revert_epoch: 1");
+  EXPECT_FALSE(merge_volumes().at(0).is_lost_standby());
+  add_quorum_answer(mark);
+  EXPECT_TRUE(merge_volumes().at(0).is_lost_standby());
+  get_catalog().standbys = {parse_message<proto::Standby>("members { volume: 'v' }")};
+  EXPECT_FALSE(merge_volumes().at(0).is_lost_standby());
 }
 
 TEST_F(CatalogMergeTest, RebuiltCopyStillMakesUpForItsSilentNode) {

@@ -1,6 +1,8 @@
 #include "restore/unconfirmed_records.h"
 
 #include <ranges>
+#include <set>
+#include <string_view>
 #include <vector>
 
 #include "group/layout.h"
@@ -39,6 +41,22 @@ void recover_reference_key(proto::ClusterRecord& cluster,
   }
 }
 
+// A standby that has a record is paused instead.
+void confirm_lost_standbys(std::vector<proto::VolumeRecord>& volumes,
+                           const std::vector<proto::Standby>& standbys) {
+  std::set<std::string_view> member_names;
+  for (const proto::Standby& standby : standbys) {
+    for (const proto::Standby::Member& member : standby.members()) {
+      member_names.insert(member.volume());
+    }
+  }
+  for (proto::VolumeRecord& volume : volumes) {
+    if (member_names.contains(volume.name()) || !volume.gateway().empty()) {
+      volume.clear_is_lost_standby();
+    }
+  }
+}
+
 }  // namespace
 
 void restrict_unconfirmed_records(CatalogContents& catalog, bool is_continuation) {
@@ -54,10 +72,12 @@ void restrict_unconfirmed_records(CatalogContents& catalog, bool is_continuation
   }
   for (proto::Repository& repository : repositories) {
     repository.set_is_pruning_paused(true);
+    repository.set_is_lock_unconfirmed(true);
   }
   for (proto::Standby& standby : standbys) {
     standby.set_is_paused(true);
   }
+  confirm_lost_standbys(volumes, standbys);
   // The previous merge has done the rest, so what remains was requested since.
   if (is_continuation) {
     return;

@@ -11,6 +11,7 @@
 #include "catalog/id_ranges.h"
 #include "catalog/revert_intent.h"
 #include "group/layout.h"
+#include "group/log_entry.h"
 #include "restore/unique_name.h"
 
 namespace steadydisk {
@@ -122,9 +123,18 @@ bool is_snapshot_exported(const VolumeEvidence& evidence, uint64_t epoch) {
   });
 }
 
+// A lower bound, since a standby's lag must not be understated. Zero would make an import use the
+// present time.
+int64_t get_earliest_creation_time(const VolumeRecords& records, uint64_t epoch) {
+  const auto next = records.snapshots.lower_bound(epoch);
+  return std::max<int64_t>(
+      1, next == records.snapshots.begin() ? 0 : std::prev(next)->second.created_unix_seconds());
+}
+
 proto::SnapshotRecord& add_snapshot(VolumeRecords& records, const VolumeEvidence& evidence,
                                     uint64_t epoch, uint64_t size_bytes) {
   proto::SnapshotRecord& snapshot = records.snapshots[epoch];
+  snapshot.set_created_unix_seconds(get_earliest_creation_time(records, epoch));
   snapshot.set_volume_id(records.volume.id());
   snapshot.set_epoch(epoch);
   std::set<std::string> names;
@@ -138,6 +148,11 @@ proto::SnapshotRecord& add_snapshot(VolumeRecords& records, const VolumeEvidence
       if (known.epoch() == epoch && !names.contains(known.name())) {
         snapshot.set_name(known.name());
         snapshot.set_size_bytes(known.size_bytes());
+        if (known.id() != 0) {
+          snapshot.set_id(known.id());
+          snapshot.set_identity(known.identity());
+          snapshot.set_created_unix_seconds(known.created_unix_seconds());
+        }
       }
     }
   }
@@ -199,7 +214,9 @@ void merge_snapshots(VolumeRecords& records, const VolumeEvidence& evidence,
         continue;
       }
       snapshot.set_is_ready(true);
-      snapshot.set_created_unix_seconds(unix_seconds);
+      if (snapshot.name().starts_with("recovered-")) {
+        records.volume.set_lost_snapshot_unix_seconds(unix_seconds);
+      }
       records.volume.set_is_snapshot_update_pending(true);
     }
   }
@@ -256,6 +273,10 @@ void merge_import(VolumeRecords& records, const VolumeEvidence& evidence, bool w
     if (is_newer) {
       copy_catalog_mark(*newest, volume);
       volume.set_is_snapshot_update_pending(true);
+      // A promotion ends with a revert.
+      volume.set_has_standby_import(newest->import_base_epoch() == kStandbyImportEpoch &&
+                                    newest->revert_epoch() == 0);
+      volume.set_is_lost_standby(volume.has_standby_import());
       // The catalog's import may have been for another stream.
       volume.clear_import_state();
       volume.mutable_import_state()->set_is_started(true);
@@ -369,6 +390,15 @@ void merge_limits(proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
       *volume.mutable_limits() = assignment->limits();
       volume.clear_limit_stamp();
       volume.mutable_limit_stamp()->set_id(assignment->limit_stamp_id());
+    }
+  }
+}
+
+// A gateway can be outdated, so it never replaces the labels that a request has set.
+void recover_labels(proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
+  for (const auto& [gateway, assignment] : evidence.assignments) {
+    if (volume.labels().empty() && volume.label_stamp().id() == 0) {
+      *volume.mutable_labels() = assignment->labels();
     }
   }
 }
@@ -488,6 +518,7 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
   merge_import(records, evidence, was_incomplete, cluster_version);
   merge_attachment(records, evidence, was_incomplete, cluster_version);
   merge_limits(volume, evidence);
+  recover_labels(volume, evidence);
   record_superseded_logs(volume, evidence);
   return true;
 }

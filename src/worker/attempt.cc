@@ -76,8 +76,9 @@ Result<> run_kind(Attempt& attempt) {
                                    attempt.assignment.repository().lock_seconds() == 0
                                        ? 0
                                        : attempt.start_unix_seconds + kMarkerLockSeconds)
-          .map([&](bool was_missing) {
+          .and_then([&](bool was_missing) {
             attempt.result.set_has_created_marker(was_missing || is_emptied(attempt));
+            return save_lock_duration(attempt.store, attempt.assignment);
           });
     case proto::Job::KIND_NOT_SET:
       break;
@@ -108,6 +109,9 @@ void Attempt::add_warning(const std::string& message) {
 Result<> run_job(Attempt& attempt) {
   Result<> result = attempt.get_job().has_initialize() ? Result<>() : check_marker(attempt.store);
   attempt.result.set_is_repository_inaccessible(!result);
+  if (result && attempt.get_job().has_backup()) {
+    result = check_lock_duration(attempt.store, attempt.assignment);
+  }
   result = result.and_then([&] { return run_kind(attempt); });
   // A file server can replace its export with an empty directory, which has no backup to check.
   if (result && (attempt.get_job().has_backup() || attempt.get_job().has_verify())) {

@@ -1,5 +1,6 @@
 #include "worker/repository_access.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
@@ -21,6 +22,7 @@ constexpr const char* kMarkerKey = "steadydisk-repository";
 constexpr std::string_view kMarkerContents = "steadydisk backups. Do not change these files.\n";
 constexpr const char* kReserveKey = "steadydisk-reserve";
 constexpr size_t kReserveBytes = 256 << 10;
+constexpr size_t kLockDigitCount = 20;
 constexpr std::string_view kFileScheme = "file://";
 constexpr std::string_view kS3Scheme = "s3://";
 
@@ -80,6 +82,25 @@ Result<> check_marker_lock(ObjectStore& store, uint64_t lock_end_unix_seconds) {
                     stored_end ? "it has ignored it" : stored_end.error().message);
 }
 
+std::string make_lock_key(const proto::JobAssignment& assignment) {
+  return fmt::format("steadydisk-lock-{:016x}", assignment.cluster_id());
+}
+
+// Zero if the cluster has never had a lock.
+Result<uint64_t> read_lock_duration(ObjectStore& store, const proto::JobAssignment& assignment) {
+  const std::string key = make_lock_key(assignment);
+  const Result<std::string> text = store.get_object({key, ""}, {0, kLockDigitCount});
+  uint64_t lock_seconds = 0;
+  if (!text && text.error().code != ErrorCode::kNotFound) {
+    return tl::unexpected(text.error());
+  }
+  if (text && !absl::SimpleAtoi(*text, &lock_seconds)) {
+    return make_error(ErrorCode::kCorruption,
+                      "the object {} holds no lock_seconds; repeat `repository add`", key);
+  }
+  return lock_seconds;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ObjectStore>> open_store(
@@ -113,6 +134,32 @@ Result<bool> initialize_repository(ObjectStore& store, uint64_t lock_end_unix_se
             : store.put_object(kMarkerKey, kMarkerContents, lock_end_unix_seconds);
     return written.and_then([&] { return check_marker_lock(store, lock_end_unix_seconds); })
         .map([&] { return !exists; });
+  });
+}
+
+// Only a bucket with object lock, and so with versions, gets a second write of the key.
+Result<> save_lock_duration(ObjectStore& store, const proto::JobAssignment& assignment) {
+  const uint64_t lock_seconds = assignment.repository().lock_seconds();
+  if (assignment.cluster_id() == 0 || read_lock_duration(store, assignment) == lock_seconds) {
+    return {};
+  }
+  return store.put_object(make_lock_key(assignment),
+                          fmt::format("{:0{}}\n", lock_seconds, kLockDigitCount), 0);
+}
+
+Result<> check_lock_duration(ObjectStore& store, const proto::JobAssignment& assignment) {
+  const proto::Repository& repository = assignment.repository();
+  if (!repository.is_lock_unconfirmed()) {
+    return {};
+  }
+  return read_lock_duration(store, assignment).and_then([&](uint64_t lock_seconds) -> Result<> {
+    if (lock_seconds <= repository.lock_seconds()) {
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "repository '{0}' had lock_seconds={1}, but the restored catalog has {2}; "
+                      "repeat `repository add {0}` with --lock {1}s",
+                      repository.name(), lock_seconds, repository.lock_seconds());
   });
 }
 

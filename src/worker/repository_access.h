@@ -19,6 +19,12 @@ Result<bool> initialize_repository(repository::ObjectStore& store, uint64_t lock
 // Fails with kFailedPrecondition without the marker, as at an empty mount point.
 Result<> check_marker(repository::ObjectStore& store);
 
+// The repository keeps each cluster's lock_seconds, which a catalog restore can lose. The check
+// fails with kFailedPrecondition if the assignment has an unconfirmed, shorter one.
+Result<> save_lock_duration(repository::ObjectStore& store, const proto::JobAssignment& assignment);
+Result<> check_lock_duration(repository::ObjectStore& store,
+                             const proto::JobAssignment& assignment);
+
 // A prune writes tombstones before it deletes anything. So a directory has a file whose space no
 // backup can take. The release returns true if it has deleted that file.
 Result<> reserve_prune_space(const proto::Repository& repository, repository::ObjectStore& store);

@@ -142,9 +142,11 @@ def test_catalog_is_restored_on_three_control_hosts(tmp_path: Path, start_proces
     assert (tmp_path / "etcd-host-1.old-1/member").is_dir()
 
 
-@fails_always
+@pytest.mark.parametrize("is_data_lost, options", [
+    (False, ()), (True, ("--restore-number", "2")), pytest.param(True, (), marks=fails_always)])
 def test_etcd_member_that_missed_a_second_restore_is_refused(
-        tmp_path: Path, start_etcd: Starter, cluster: Cluster) -> None:
+        tmp_path: Path, start_etcd: Starter, cluster: Cluster, is_data_lost: bool,
+        options: tuple[str, ...]) -> None:
     backup_path = back_up_catalog(cluster)
     create_deployment(tmp_path / "deployment")
     directories = {host: tmp_path / "deployment/hosts" / host for host in ("host-1", "host-2")}
@@ -163,7 +165,10 @@ def test_etcd_member_that_missed_a_second_restore_is_refused(
     wait_until(lambda: run_etcdctl("put", "key", "outdated").returncode == 0, "etcd has a quorum")
     kill_processes(processes)
 
-    run_steadydisk("catalog", "restore", backup_path, "--host-directory", directories["host-1"])
+    if is_data_lost:
+        shutil.rmtree(tmp_path / "etcd-host-1")
+    run_steadydisk("catalog", "restore", backup_path, "--host-directory", directories["host-1"],
+                   *options)
     for host in directories:
         start_etcd(host)
     wait_until(lambda: is_refused() or "outdated" in run_etcdctl("get", "key").stdout,

@@ -7,8 +7,7 @@ from known_issues.backup_steps import (
     GROUP, OFFSITE, add_directory_repository, create_backup, create_database, list_jobs,
     run_backup_command, start_backup_cluster, wait_for_workers)
 from known_issues.expectations import expect_success, expect_true, fails_sometimes, poll_until
-from known_issues.steps import create_volumes, list_volume_names, run_catalog_restore
-from support.catalog_backup import back_up_catalog
+from known_issues.steps import create_volumes
 from support.cluster import BINARY, MIB, RELEASE_0_3_BINARY, wait_until
 from support.process_cluster import ProcessCluster, make_clock_environment
 
@@ -101,30 +100,3 @@ def test_prune_succeeds_after_a_repository_without_backups_is_emptied(
         create_backup(cluster, f"db@{snapshot}")
 
     expect_success(run_backup_command(cluster, "prune", "db", "--keep", 1, check=False))
-
-
-@fails_sometimes
-def test_restore_job_survives_the_return_of_a_removed_gateway(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    start_backup_cluster(cluster, gateways=2)
-    add_directory_repository(cluster, cluster.directory / "repository")
-    create_database(cluster)
-    create_backup(cluster, "db@monday")
-    backup_path = back_up_catalog(cluster)
-    cluster.create_attached_volume("guest", MIB, "gateway-1")
-    for index in range(6):  # The state of gateway-1 becomes newer than the catalog's backup.
-        cluster.run_command("snapshot", "create", f"guest@snapshot-{index}")
-        cluster.run_command("snapshot", "delete", f"guest@snapshot-{index}")
-    cluster.kill_processes("gateway-1")
-    run_catalog_restore(cluster, backup_path)
-    wait_until(lambda: cluster.run_command("gateway", "fence", "gateway-1", "--remove",
-                                           check=False).returncode == 0, "gateway-1 is removed")
-    cluster.kill_processes("worker-0")  # The job stays unfinished, as that of a large volume does.
-    run_backup_command(cluster, "restore", "db@monday", "copy", "--no-wait")
-    cluster.start_process("gateway-1")
-    poll_until(lambda: not list_jobs(cluster))
-    cluster.start_process("worker-0")
-    wait_for_jobs(cluster)
-
-    expect_true("copy" in list_volume_names(cluster), "the restore job has ended without a volume")

@@ -6,9 +6,7 @@ import pytest
 
 from known_issues.expectations import (
     STALL_SECONDS, expect_true, fails_always, fails_sometimes, poll_until)
-from known_issues.steps import (
-    OLD_BLOCK, add_relayed_gateway, list_volume_names, run_catalog_restore)
-from support.catalog_backup import back_up_catalog
+from known_issues.steps import add_relayed_gateway, list_volume_names
 from support.cluster import MIB, wait_until
 from support.csi import BLOCK, MIGRATION, SHARED_BLOCK, Controller, get_object_name, run_controller
 from support.nbd_client import NbdClient
@@ -26,12 +24,6 @@ def controller(cluster: ProcessCluster) -> Controller:
     return cluster.stack.enter_context(run_controller(cluster.config_path))
 
 
-def create_written_volume(cluster: ProcessCluster, controller: Controller) -> str:
-    volume_id = controller.create_volume("data")
-    cluster.write_export(controller.publish_volume(volume_id, "gateway-0"), OLD_BLOCK)
-    return volume_id
-
-
 def create_snapshot(controller: Controller, volume_id: str) -> str:
     return str(controller.call_method(
         "CreateSnapshot", source_volume_id=volume_id, name="nightly").snapshot.snapshot_id)
@@ -42,37 +34,6 @@ def create_migrating_volume(controller: Controller) -> str:
     for node in ("gateway-0", "gateway-1"):
         controller.publish_volume(volume_id, node, SHARED_BLOCK, volume_context=MIGRATION)
     return volume_id
-
-
-@fails_always
-def test_create_volume_is_idempotent_across_a_catalog_restore(
-        cluster: ProcessCluster, controller: Controller) -> None:
-    backup_path = back_up_catalog(cluster)
-    volume_id = create_written_volume(cluster, controller)
-    run_catalog_restore(cluster, backup_path)
-    wait_until(lambda: controller.get_code("ValidateVolumeCapabilities", volume_id=volume_id,
-                                           volume_capabilities=[BLOCK]) == "OK",
-               "the volume is listed under its id")
-    controller.get_code("CreateVolume", name="data", volume_capabilities=[BLOCK],
-                        capacity_range={"required_bytes": MIB})
-
-    names = list_volume_names(cluster)
-    expect_true(names == [get_object_name(volume_id)], f"the repetition has left {names}")
-
-
-@fails_always
-def test_snapshot_id_survives_a_catalog_restore(
-        cluster: ProcessCluster, controller: Controller) -> None:
-    volume_id = create_written_volume(cluster, controller)
-    backup_path = back_up_catalog(cluster)
-    snapshot_id = create_snapshot(controller, volume_id)
-    run_catalog_restore(cluster, backup_path)
-    wait_until(lambda: controller.get_code("ListSnapshots") == "OK"
-               and controller.call_method("ListSnapshots").entries, "the snapshot is listed")
-
-    code = controller.get_code("CreateVolume", name="restored", volume_capabilities=[BLOCK],
-                               volume_content_source={"snapshot": {"snapshot_id": snapshot_id}})
-    expect_true(code == "OK", f"CreateVolume from {snapshot_id=} gives {code=}")
 
 
 @fails_sometimes

@@ -12,11 +12,10 @@ import pytest
 
 from known_issues.backup_steps import (
     GROUP, add_directory_repository, create_backup, create_database, delete_volumes, list_backups,
-    run_backup_command, set_backup_schedule, start_backup_cluster, wait_for_workers)
+    run_backup_command, set_backup_schedule, start_backup_cluster)
 from known_issues.expectations import expect_success, expect_true, fails_always, fails_sometimes
 from known_issues.http_proxy import Reply, Request, forward_to_s3, make_s3_error, start_http_server
-from known_issues.steps import attach_volume, create_volumes, list_volume_names, run_catalog_restore
-from support.catalog_backup import back_up_catalog
+from known_issues.steps import attach_volume, create_volumes, list_volume_names
 from support.cluster import BINARY, MIB, TIMEOUT_SECONDS, run_program, run_steadydisk, wait_until
 from support.process_cluster import ProcessCluster
 from support.s3 import ACCESS_KEY, BUCKET, SECRET_KEY, SERVER_ADDRESS, S3Server
@@ -86,13 +85,6 @@ def delete_versions(versions: Iterable[ObjectVersion]) -> None:
         send_request("DELETE", f"/{version.key}?versionId={version.version_id}", check=False)
 
 
-def expect_locked_packs() -> None:
-    packs = {version for version in list_versions() if version.key.endswith(".pack")}
-    assert packs
-    delete_versions(packs)
-    expect_true(packs <= set(list_versions()), "a plain DELETE has removed a pack")
-
-
 def expect_restore(cluster: ProcessCluster, contents: bytes, *options: str) -> None:
     expect_success(run_backup_command(cluster, "restore", "db@monday", "copy", *options,
                                       check=False))
@@ -158,20 +150,6 @@ def test_locked_schedule_has_a_constant_request_count(cluster: ProcessCluster) -
     wait_until(lambda: len(request_counts) > 13, "the schedule has run 13 times")
 
     expect_true(max(request_counts[10:13]) < 1.5 * max(request_counts[2:5]), f"{request_counts=}")
-
-
-@fails_always
-def test_catalog_restore_keeps_the_lock_of_a_repository(cluster: ProcessCluster) -> None:
-    add_repository(cluster)
-    create_database(cluster)
-    backup_path = back_up_catalog(cluster)
-    add_repository(cluster, *LOCK)
-    run_catalog_restore(cluster, backup_path)
-    wait_for_workers(cluster)
-    cluster.run_command("repository", "resume-pruning", "offsite")
-
-    if create_backup(cluster, "db@monday", check=False).returncode == 0:
-        expect_locked_packs()
 
 
 @fails_always

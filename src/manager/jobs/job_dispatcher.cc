@@ -195,6 +195,7 @@ bool JobDispatcher::assign_job(JobEntry& entry, ConnectionId id, const Worker& w
   proto::FromManager message;
   proto::JobAssignment& assignment = *message.mutable_worker_update()->add_assignments();
   assignment.set_attempt_id(context_.queue.allocate_id(job));
+  assignment.set_cluster_id(context_.leader.state.get_cluster_id());
   if (job.has_initialize()) {
     *assignment.mutable_repository() = job.initialize().repository();
     prepare_initialization(context_, job, assignment);

@@ -90,7 +90,7 @@ proto::BackupStatus make_backup_status(const JobContext& context,
     }
   }
   for (const auto& [id, entry] : context.standbys.get_entries()) {
-    *status.add_standbys() = context.standbys.describe_standby(entry);
+    *status.add_standbys() = context.standbys.make_listing(entry);
   }
   status.set_unfinished_job_count(context.queue.get_jobs().size());
   for (const auto& [id, entry] : context.queue.get_jobs()) {

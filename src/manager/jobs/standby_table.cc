@@ -52,6 +52,29 @@ proto::Standby StandbyTable::describe_standby(const StandbyEntry& entry) const {
   return standby;
 }
 
+proto::Standby StandbyTable::make_listing(const StandbyEntry& entry) const {
+  proto::Standby standby = describe_standby(entry);
+  if (standby.cut_unix_seconds() == 0 ||
+      std::ranges::all_of(standby.members(), &proto::Standby::Member::snapshot_epoch)) {
+    return standby;
+  }
+  if (standby.last_error().empty()) {
+    standby.set_last_error(fmt::format(
+        "it has no recovery point until its next import, because a catalog restore has lost the "
+        "successor of snapshot '{}'; `steadydisk standby remove` keeps the present contents",
+        standby.members(0).snapshot()));
+  }
+  standby.clear_cut_unix_seconds();
+  standby.clear_source_snapshot();
+  standby.set_is_overdue(true);
+  for (proto::Standby::Member& member : *standby.mutable_members()) {
+    member.clear_snapshot();
+    member.clear_identity();
+    member.clear_snapshot_epoch();
+  }
+  return standby;
+}
+
 std::string StandbyTable::get_requested_snapshot(const StandbyEntry& entry) const {
   return context_.get_time() < entry.request.expiry_time ? entry.request.snapshot : "";
 }

@@ -47,6 +47,9 @@ class StandbyTable {
   StandbyEntry* find_by_consistency_group(const std::string& name) const;
   // With the fields of a listing.
   proto::Standby describe_standby(const StandbyEntry& entry) const;
+  // Like describe_standby(), but without a cut of which a snapshot no longer exists. A job needs
+  // that cut to order the source's backups.
+  proto::Standby make_listing(const StandbyEntry& entry) const;
   // Empty if there is none.
   std::string get_requested_snapshot(const StandbyEntry& entry) const;
   bool is_being_promoted(const std::string& volume_name) const;

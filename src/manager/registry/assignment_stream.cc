@@ -36,6 +36,11 @@ void fill_assignment(const ClusterState& state, const VolumeState& volume,
   const proto::VolumeRecord& record = volume.record;
   const bool is_attached = record.gateway() == gateway_name;
   fill_volume_properties(record, assignment);
+  *assignment.mutable_labels() = record.labels();
+  // A volume that is leaving has a new id and still the former name.
+  if (record.consistency_group_change() != proto::VolumeRecord::LEAVING) {
+    assignment.set_consistency_group(record.consistency_group());
+  }
   assignment.set_grant(is_attached ? record.grant() : 0);
   if (record.standby_gateway() == gateway_name) {
     assignment.set_is_standby(true);
@@ -73,6 +78,9 @@ void add_snapshot_export(const proto::SnapshotRecord& snapshot,
   snapshot_export.set_name(snapshot.name());
   snapshot_export.set_epoch(snapshot.epoch());
   snapshot_export.set_size_bytes(snapshot.size_bytes());
+  snapshot_export.set_id(snapshot.id());
+  snapshot_export.set_identity(snapshot.identity());
+  snapshot_export.set_created_unix_seconds(snapshot.created_unix_seconds());
 }
 
 AssignmentStream::AssignmentStream(const LeaderContext& context, GatewayState& gateway)

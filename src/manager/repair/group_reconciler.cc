@@ -59,7 +59,9 @@ SnapshotUpdate make_snapshot_update(const VolumeState& volume) {
     return update;
   }
   const proto::CatalogMark& mark = record.catalog_mark();
-  update.catalog_mark = {mark.revision(), mark.is_import_unfinished(), base_epoch};
+  const bool is_standby_import = record.has_standby_import() && !mark.is_import_unfinished();
+  update.catalog_mark = {mark.revision(), mark.is_import_unfinished(),
+                         is_standby_import ? kStandbyImportEpoch : base_epoch};
   if (mark.has_pending_grant()) {
     update.catalog_mark->pending_grant = {mark.pending_grant().grant(),
                                           mark.pending_grant().gateway_hash()};

@@ -80,6 +80,7 @@ void add_grant_evidence(ClusterState& state, VolumeState& volume, const std::str
   pending.set_gateway_hash(is_contested ? kAnyGateway : gateway_hash);
   pending.set_grant(volume.record.grant() + 1);
   store_catalog_mark(volume.record, std::move(mark), state.get_cluster_version());
+  volume.record.clear_has_standby_import();
   volume.is_grant_evidence_own = true;
   if (!may_have_lost_grant(volume)) {
     volume.record.set_grant_order_epoch(state.get_writer().get_order_epoch());

@@ -20,6 +20,21 @@ inline Result<> check_origin_not_lost(const proto::VolumeRecord& record) {
   return {};
 }
 
+// The standby's volumes may be at different snapshots of their source.
+inline Result<> check_standby_not_lost(const proto::VolumeRecord& record) {
+  if (!record.is_lost_standby()) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "volume '{0}' belonged to a standby that a catalog restore has lost; run `steadydisk standby "
+      "demote {1}` to follow the source again, or `steadydisk standby remove {1}` to use the "
+      "present contents, which may be from different snapshots in different volumes",
+      record.name(),
+      record.consistency_group().empty() ? record.name()
+                                         : "--consistency-group " + record.consistency_group());
+}
+
 // Fails while an operation that rewrites the volume is unfinished. Its contents are then a mixture,
 // which no client may see and no snapshot may keep.
 inline Result<> check_volume_is_idle(const VolumeState& volume) {

@@ -83,8 +83,9 @@ Result<> check_attachable(const AdminContext& context, VolumeState& volume,
   }
   for (const VolumeState* peer : context.state.list_epoch_peers(volume)) {
     if (record.gateway().empty()) {
-      if (Result<> idle =
-              check_not_migrating(*peer).and_then([&] { return check_volume_is_idle(*peer); });
+      if (Result<> idle = check_not_migrating(*peer)
+                              .and_then([&] { return check_volume_is_idle(*peer); })
+                              .and_then([&] { return check_standby_not_lost(peer->record); });
           !idle) {
         return idle;
       }

@@ -293,6 +293,10 @@ class ImportTask final : public AdminTask {
           !applied) {
         return applied;
       }
+      if (action == proto::ChangeImport::BEGIN) {
+        volume->record.set_has_standby_import(
+            context_.jobs->standbys.find_by_volume(get_subject()) != nullptr);
+      }
       if (action != proto::ChangeImport::REFRESH) {
         state_.save_volume(*volume);
       }

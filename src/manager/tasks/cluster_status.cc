@@ -262,6 +262,7 @@ class StatusService::StatusBuilder {
     for (const std::string& name : context_.state.get_failed_schedules()) {
       status_.add_failed_schedules(name);
     }
+    add_lost_standbys();
     context_.control_hosts.add_control_hosts(status_);
     for (const proto::DuplicateProcess& duplicate : status_.duplicate_processes()) {
       add_cause("a second process with the identity of {} {} was refused: {}", duplicate.role(),
@@ -306,6 +307,22 @@ class StatusService::StatusBuilder {
       if (std::string cause = describe_unrepaired_versions(state_, group, health); !cause.empty()) {
         status_.add_causes(std::move(cause));
       }
+    }
+  }
+
+  void add_lost_standbys() {
+    std::set<std::string> names;
+    for (const auto& [name, volume] : state_.get_volumes()) {
+      if (volume->record.is_lost_standby()) {
+        names.insert(name);
+      }
+    }
+    if (!names.empty()) {
+      is_degraded_ = true;
+      add_cause(
+          "a catalog restore has lost the standby of volumes {}; run `standby demote` or "
+          "`standby remove`",
+          format_name_set(names));
     }
   }
 

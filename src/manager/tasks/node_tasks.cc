@@ -171,10 +171,21 @@ Result<> check_removal(const ClusterState& state, const NodeState& node, bool is
       return allowed;
     }
   }
-  if (!node.unknown_member_ids.empty()) {
+  // A second copy on a node that has not reported would let a merge recover their volume.
+  const bool have_all_reported =
+      std::ranges::all_of(state.get_nodes(), [&](const NodeState& other) {
+        return other.record.is_replaced() ||
+               (other.presence.session_id != 0 &&
+                std::ranges::count(state.get_cluster_record().silent_node_ids(),
+                                   other.record.id()) == 0);
+      });
+  if (!node.unknown_member_ids.empty() && !(is_forced && have_all_reported)) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "node '{}' holds {} replicas that the catalog does not know",
-                      node.record.name(), node.unknown_member_ids.size());
+                      "node '{}' holds {} replicas that the catalog does not know; {}",
+                      node.record.name(), node.unknown_member_ids.size(),
+                      have_all_reported
+                          ? "too few copies of their volume remain, so --force discards them"
+                          : "start or remove the nodes that may hold further copies");
   }
   return {};
 }

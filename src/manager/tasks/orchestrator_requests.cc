@@ -63,6 +63,7 @@ Result<> label_volume(const LeaderContext& context, const proto::LabelVolume& re
   return find_ready_volume(context.state, request.name()).and_then([&](VolumeState* volume) {
     return apply_labels(context, request.labels(), volume->record).map([&] {
       context.state.save_volume(*volume);
+      context.state.publish_volume(*volume);
       *reply.add_volumes() = make_volume_info(context.state, *volume, /*with_groups=*/false);
     });
   });

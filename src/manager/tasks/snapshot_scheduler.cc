@@ -106,8 +106,8 @@ bool is_from_latest_run(const proto::Schedule& schedule, const proto::SnapshotRe
 }
 
 // True if the run may have happened under a catalog that a restore has lost. A merge names a
-// snapshot "recovered-EPOCH" unless a gateway reports its name, and records its own time as the
-// creation time.
+// snapshot "recovered-EPOCH" unless a gateway reports its name. That of release 0.3.0 records its
+// own time only as the snapshot's creation time.
 bool may_have_lost_run(const VolumeState& volume, int64_t due_time) {
   return volume.record.lost_snapshot_unix_seconds() >= due_time ||
          std::ranges::any_of(volume.snapshots, [&](const auto& entry) {

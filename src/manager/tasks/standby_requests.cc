@@ -126,6 +126,22 @@ void cancel_backups(const AdminContext& context, const proto::Standby& standby) 
   }
 }
 
+// Returns true if `change` selects a volume of a standby that a catalog restore has lost.
+bool release_lost_standbys(ClusterState& state, const Change& change) {
+  std::vector<VolumeState*> volumes = state.list_consistency_group(change.consistency_group());
+  for (const std::string& name : change.volumes()) {
+    volumes.push_back(state.find_volume(name));
+  }
+  std::erase_if(volumes, [](const VolumeState* volume) {
+    return volume == nullptr || !volume->record.is_lost_standby();
+  });
+  for (VolumeState* volume : volumes) {
+    volume->record.clear_is_lost_standby();
+    state.save_volume(*volume);
+  }
+  return !volumes.empty();
+}
+
 Result<> add_standbys(const AdminContext& context, const Change& change) {
   std::vector<std::string> names(change.volumes().begin(), change.volumes().end());
   for (const VolumeState* volume :
@@ -162,6 +178,7 @@ Result<> add_standbys(const AdminContext& context, const Change& change) {
       }
       context.jobs->standbys.add_standby(standby);
     }
+    release_lost_standbys(context.state, change);
   });
 }
 
@@ -400,7 +417,9 @@ Result<> apply_change(const AdminContext& context, const Change& change) {
   if (change.action() == Change::CREATE) {
     return add_standbys(context, change);
   }
-  return select_standbys(context.jobs->standbys, change, /*is_strict=*/true)
+  const bool has_released =
+      change.action() == Change::REMOVE && release_lost_standbys(context.state, change);
+  return select_standbys(context.jobs->standbys, change, /*is_strict=*/!has_released)
       .and_then([&](const Entries& entries) {
         return (change.action() == Change::RESUME ? check_resumable(context, entries) : Result<>())
             .and_then([&] { return change_existing_standbys(*context.jobs, change, entries); });
@@ -435,7 +454,7 @@ Result<> change_standbys(const AdminContext& context, const proto::AdminRequest&
               return requested;
             }
           }
-          *reply.add_standbys() = context.jobs->standbys.describe_standby(*entry);
+          *reply.add_standbys() = context.jobs->standbys.make_listing(*entry);
         }
         return {};
       });

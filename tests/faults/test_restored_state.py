@@ -1,22 +1,21 @@
-"""What `catalog restore` loses or revives."""
+"""What `catalog restore` keeps of the changes since the backup."""
 
 import os
 import time
 
 from known_issues.backup_steps import (
-    OFFSITE, add_directory_repository, list_backups, run_backup_command, start_backup_cluster,
-    wait_for_workers)
-from known_issues.expectations import (
-    expect_success, expect_true, fails_always, fails_sometimes, poll_until)
+    OFFSITE, add_directory_repository, create_backup, create_database, list_backups, list_jobs,
+    run_backup_command, start_backup_cluster, wait_for_workers)
+from known_issues.expectations import poll_until
 from known_issues.steps import (
     OLD_BLOCK, create_disk, create_volumes, find_manager, get_node, list_volume_names,
     run_catalog_restore, try_restore_catalog, wait_until_down)
 from support.catalog_backup import back_up_catalog, run_etcdctl
-from support.cluster import MIB, run_steadydisk
+from support.cluster import MIB, assert_failure, run_steadydisk, wait_until
 from support.process_cluster import ProcessCluster
+from support.s3 import S3Server
 
 
-@fails_sometimes
 def test_deleted_volume_stays_deleted_after_a_disk_replacement(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
@@ -33,11 +32,10 @@ def test_deleted_volume_stays_deleted_after_a_disk_replacement(
     time.sleep(2)  # The nodes delete its copies.
     run_catalog_restore(cluster, backup_path)
 
-    expect_true(poll_until(lambda: list_volume_names(cluster) == [kept_name], 10),
-                f"{deleted_name} has returned, although every node is up")
+    assert poll_until(lambda: list_volume_names(cluster) == [kept_name], 10), (
+        f"{deleted_name} has returned, although every node is up")
 
 
-@fails_sometimes
 def test_node_with_copies_of_a_deleted_volume_can_be_removed(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
@@ -56,10 +54,9 @@ def test_node_with_copies_of_a_deleted_volume_can_be_removed(
     cluster.run_command("node", "drain", "node-0")
     poll_until(lambda: get_node(cluster, "node-0")["statistics"]["used_bytes"] == 0, 5)
 
-    expect_success(cluster.run_command("node", "remove", "node-0", "--force", check=False))
+    cluster.run_command("node", "remove", "node-0", "--force")
 
 
-@fails_always
 def test_consistency_group_of_attached_volumes_keeps_its_name(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
@@ -71,19 +68,18 @@ def test_consistency_group_of_attached_volumes_keeps_its_name(
     run_catalog_restore(cluster, backup_path)
 
     group = cluster.query_json("volume", "show", names[0])["consistency_group"]
-    expect_true(group == "db", f"consistency_group={group}")
+    assert group == "db", f"consistency_group={group}"
 
 
-@fails_always
 def test_catalog_restore_reads_quoted_etcd_settings(process_cluster: ProcessCluster) -> None:
     """`etcdctl member add` prints its settings with quotes, and systemd removes them."""
     cluster = process_cluster
     cluster.start_cluster(nodes=0, gateways=0)
 
-    expect_success(try_restore_catalog(cluster, back_up_catalog(cluster), quote='"'))
+    result = try_restore_catalog(cluster, back_up_catalog(cluster), quote='"')
+    assert result.returncode == 0, result.stderr
 
 
-@fails_always
 def test_recovered_snapshot_is_not_dated_after_its_creation(
         process_cluster: ProcessCluster) -> None:
     """A standby computes its lag from that time."""
@@ -98,7 +94,7 @@ def test_recovered_snapshot_is_not_dated_after_its_creation(
 
     snapshot, = cluster.query_json("snapshot", "list", "disk")
     delay_seconds = snapshot["created_unix_seconds"] - latest_time
-    expect_true(delay_seconds <= 0, f"the snapshot is dated {delay_seconds=:.0f} too late")
+    assert delay_seconds <= 0, f"the snapshot is dated {delay_seconds=:.0f} too late"
 
 
 def compute_schedule_times(delay_seconds: int) -> list[str]:
@@ -110,7 +106,6 @@ def compute_schedule_times(delay_seconds: int) -> list[str]:
             time.strftime("%H:%M", time.gmtime(due_time % interval))]
 
 
-@fails_sometimes
 def test_scheduled_backup_keeps_a_unique_name_after_a_catalog_restore(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
@@ -129,10 +124,9 @@ def test_scheduled_backup_keeps_a_unique_name_after_a_catalog_restore(
     poll_until(lambda: len(list_backups(cluster)) > 1, 10)
 
     name = f"disk@{list_backups(cluster)[0]['snapshot']}"
-    expect_success(run_backup_command(cluster, "restore", name, "copy", check=False))
+    run_backup_command(cluster, "restore", name, "copy")
 
 
-@fails_sometimes
 def test_key_rotation_ignores_a_manager_that_a_catalog_restore_has_revived(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
@@ -145,4 +139,49 @@ def test_key_rotation_ignores_a_manager_that_a_catalog_restore_has_revived(
     run_etcdctl(cluster, "del", "steadydisk/manager/manager-1")
     run_catalog_restore(cluster, backup_path)
 
-    expect_success(cluster.run_command("key", "rotate", key_directory, check=False))
+    cluster.run_command("key", "rotate", key_directory)
+
+
+def test_restore_job_survives_the_return_of_a_removed_gateway(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    start_backup_cluster(cluster, gateways=2)
+    add_directory_repository(cluster, cluster.directory / "repository")
+    create_database(cluster)
+    create_backup(cluster, "db@monday")
+    backup_path = back_up_catalog(cluster)
+    cluster.create_attached_volume("guest", MIB, "gateway-1")
+    for index in range(6):  # The state of gateway-1 becomes newer than the catalog's backup.
+        cluster.run_command("snapshot", "create", f"guest@snapshot-{index}")
+        cluster.run_command("snapshot", "delete", f"guest@snapshot-{index}")
+    cluster.kill_processes("gateway-1")
+    run_catalog_restore(cluster, backup_path)
+    wait_until(lambda: cluster.run_command("gateway", "fence", "gateway-1", "--remove",
+                                           check=False).returncode == 0, "gateway-1 is removed")
+    cluster.kill_processes("worker-0")  # The job stays unfinished, as that of a large volume does.
+    run_backup_command(cluster, "restore", "db@monday", "copy", "--no-wait")
+    cluster.start_process("gateway-1")
+    poll_until(lambda: not list_jobs(cluster))
+    cluster.start_process("worker-0")
+    wait_until(lambda: not list_jobs(cluster), "every backup job has ended")
+
+    assert "copy" in list_volume_names(cluster), "the restore job has ended without a volume"
+
+
+def test_catalog_restore_keeps_the_lock_of_a_repository(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    server = S3Server(cluster.resource_stack, "minio", cluster.directory / "s3")
+    start_backup_cluster(cluster)
+    server.add_repository(cluster, "offsite")
+    create_database(cluster)
+    backup_path = back_up_catalog(cluster)
+    server.add_repository(cluster, "offsite", "--lock", "30d")
+    run_catalog_restore(cluster, backup_path)
+    wait_for_workers(cluster)
+    cluster.run_command("repository", "resume-pruning", "offsite")
+
+    assert_failure(create_backup(cluster, "db@monday", check=False), "--lock 2592000s")
+    server.add_repository(cluster, "offsite", "--lock", "2592000s")
+    run_backup_command(cluster, "create", "db@monday")
+    backup, = list_backups(cluster)
+    assert backup["locked_until_unix_seconds"] > time.time() + 29 * 86400

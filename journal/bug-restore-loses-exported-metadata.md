@@ -1,0 +1,20 @@
+# A catalog restore lost the ids, identities, labels and group names of exported objects
+
+**Found by** independent testers (models) of the CSI driver, the catalog restore and operations.
+
+**How it showed.** A repeated `CreateVolume` returned a second volume, and a CSI snapshot's id named nothing. A schedule backed its last run up
+again under a new identity, which made the name ambiguous. A new consistency group became `recovered-NUMBER`. A recovered snapshot had
+the merge's time, so a standby understated its lag.
+
+**Cause.** Only the catalog had those values, and the merge invented them.
+
+**Fix.** Assignments carry them, and the merge takes them from the gateways' inventories. A gateway of 0.3.0 preserves the fields. A snapshot
+that no gateway reports gets a lower bound as its time: that of its predecessor, or 1. The scheduler had used the merge's time to recognize
+a lost run, and now gets it from `lost_snapshot_unix_seconds`.
+
+**Tests.** `test_restored_csi_objects.py`, `test_restored_state.py` and `SnapshotThatNoGatewayReportsHasTheTimeOfItsPredecessor`.
+
+**Cost and limits.** A snapshot counts 240 bytes of its gateway's 48 MiB instead of 160. The objects of a detached volume still lose their names
+and ids, and so does the label that marks a CSI volume as deleted. Only the nodes could keep those, and both a replica's label and a log entry
+have a fixed format, so that needs a new cluster version. A CSI id from the volume's id and the epoch was rejected: existing ids would
+differ from the listed ones, and the driver of 0.3.0 could not parse it.
