@@ -10,11 +10,14 @@ the merge's time, so a standby understated its lag.
 
 **Fix.** Assignments carry them, and the merge takes them from the gateways' inventories. A gateway of 0.3.0 preserves the fields. A snapshot
 that no gateway reports gets a lower bound as its time: that of its predecessor, or 1. The scheduler had used the merge's time to recognize
-a lost run, and now gets it from `lost_snapshot_unix_seconds`.
+a lost run, and now gets it from `lost_snapshot_unix_seconds`. The deletion of a recovered snapshot raises that too, or a schedule would take
+its run again with later contents.
 
-**Tests.** `test_restored_csi_objects.py`, `test_restored_state.py` and `SnapshotThatNoGatewayReportsHasTheTimeOfItsPredecessor`.
+**Tests.** `test_restored_csi_objects.py`, `test_restored_state.py`, `RecoveredRunThatIsDeletedIsNotRepeated` and
+ `SnapshotThatNoGatewayReportsHasTheTimeOfItsPredecessor`.
 
-**Cost and limits.** A snapshot counts 240 bytes of its gateway's 48 MiB instead of 160. The objects of a detached volume still lose their names
+**Cost and limits.** An assignment has about 50 more bytes for each snapshot. Labels and long names count towards a gateway's 48 MiB.
+Raising every snapshot's share from 160 to 240 bytes was dropped, since it lowered the limit for short names too. The objects of a detached volume still lose their names
 and ids, and so does the label that marks a CSI volume as deleted. Only the nodes could keep those, and both a replica's label and a log entry
 have a fixed format, so that needs a new cluster version. A CSI id from the volume's id and the epoch was rejected: existing ids would
 differ from the listed ones, and the driver of 0.3.0 could not parse it.

@@ -11,7 +11,7 @@ from known_issues.steps import (
     OLD_BLOCK, create_disk, create_volumes, find_manager, get_node, list_volume_names,
     run_catalog_restore, try_restore_catalog, wait_until_down)
 from support.catalog_backup import back_up_catalog, run_etcdctl
-from support.cluster import MIB, assert_failure, run_steadydisk, wait_until
+from support.cluster import MIB, run_steadydisk, wait_until
 from support.process_cluster import ProcessCluster
 from support.s3 import S3Server
 
@@ -180,7 +180,8 @@ def test_catalog_restore_keeps_the_lock_of_a_repository(process_cluster: Process
     wait_for_workers(cluster)
     cluster.run_command("repository", "resume-pruning", "offsite")
 
-    assert_failure(create_backup(cluster, "db@monday", check=False), "--lock 2592000s")
+    result = create_backup(cluster, "db@monday", check=False)
+    assert result.returncode == 1 and "--lock 2592000s" in result.stderr, result.stderr
     server.add_repository(cluster, "offsite", "--lock", "2592000s")
     run_backup_command(cluster, "create", "db@monday")
     backup, = list_backups(cluster)

@@ -505,6 +505,11 @@ class DeleteSnapshotTask final : public AdminTask {
             snapshot->create_request_id());
       }
       record_deleted_run(volume.record, *snapshot);
+      // It names no schedule, but may be from a run that the restored catalog still has as due.
+      if (is_recovered_snapshot(*snapshot)) {
+        volume.record.set_lost_snapshot_unix_seconds(
+            std::max(volume.record.lost_snapshot_unix_seconds(), snapshot->created_unix_seconds()));
+      }
       state_.erase_snapshot(volume, target_.name);
       gateway_wait_.add_gateways(context_, volume.gateway_names);
     }

@@ -63,6 +63,16 @@ TEST_F(RestoreScheduleTest, RunWhoseSnapshotWasDeletedIsNotRepeated) {
   EXPECT_EQ(list_snapshot_names().size(), 1);
 }
 
+TEST_F(RestoreScheduleTest, RecoveredRunThatIsDeletedIsNotRepeated) {
+  const std::string name = wait_for_first_run();
+  mark_backup();
+  start_restore();
+  // The request waits for the merge, and so precedes the scheduler's first check.
+  ASSERT_TRUE(run_request("delete_snapshots {{ snapshot: '{}' }}", name));
+  world.run_for(2s);
+  EXPECT_THAT(list_snapshot_names(), ElementsAre());
+}
+
 TEST_F(RestoreScheduleTest, RunThatWasUnfinishedInTheBackupIsNotRepeatedAfterADeletion) {
   ASSERT_TRUE(world.run_until(
       [&] { return !list_records<proto::SnapshotRecord>("snapshot").empty(); }, 70s));
