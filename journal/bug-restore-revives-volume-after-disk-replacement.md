@@ -10,3 +10,7 @@ still have answered without a copy.
 **Tests.** `test_deleted_volume_stays_deleted_after_a_disk_replacement` and `ReplacedDisksShowNoDeletionWithoutAQuorumOfVoters`.
 
 **Limits.** The volume still returns if two voters of each of its groups were replaced.
+
+**A failed attempt at a related issue.** After a restore without `catalog restore`, a deleted volume stays attached to a gateway that missed the deletion
+(`DeletionThatAGatewayHasMissedStopsNoSnapshotOfTheGroup`). Ignoring the open export when all three voters lack the volume detached it, but the group's
+snapshot still waited for that listed member. Only a merge removes it, and starting one on absence alone would delete a volume whose three disks are old images.
