@@ -45,6 +45,19 @@ bool is_emptied(const Attempt& attempt) {
   });
 }
 
+// The manager keeps the records of the lineages that remain.
+Result<> report_erasure(Attempt& attempt) {
+  return repository::Lineage::load_lineages(attempt.store, "").map([&](const auto& lineages) {
+    attempt.result.set_has_created_marker(true);
+    for (const repository::Lineage& lineage : lineages) {
+      if (!lineage.get_objects().empty()) {
+        (*attempt.result.mutable_lowest_job_numbers())[lineage.get_name()] =
+            lineage.get_objects().begin()->second.name.job.number;
+      }
+    }
+  });
+}
+
 Result<> run_kind(Attempt& attempt) {
   switch (attempt.get_job().kind_case()) {
     case proto::Job::kBackup:
@@ -77,9 +90,9 @@ Result<> run_kind(Attempt& attempt) {
                                        ? 0
                                        : attempt.start_unix_seconds + kMarkerLockSeconds)
           .and_then([&](bool was_missing) {
-            attempt.result.set_has_created_marker(was_missing || is_emptied(attempt));
-            return save_lock_duration(attempt.store, attempt.assignment);
-          });
+            return was_missing || is_emptied(attempt) ? report_erasure(attempt) : Result<>();
+          })
+          .and_then([&] { return save_lock_duration(attempt.store, attempt.assignment); });
     case proto::Job::KIND_NOT_SET:
       break;
   }

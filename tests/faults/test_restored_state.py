@@ -5,7 +5,7 @@ import time
 
 from known_issues.backup_steps import (
     OFFSITE, add_directory_repository, create_backup, create_database, list_backups, list_jobs,
-    run_backup_command, start_backup_cluster, wait_for_workers)
+    run_backup_command, start_backup_cluster, wait_for_jobs, wait_for_workers)
 from known_issues.expectations import poll_until
 from known_issues.steps import (
     OLD_BLOCK, create_disk, create_volumes, find_manager, get_node, list_volume_names,
@@ -163,7 +163,7 @@ def test_restore_job_survives_the_return_of_a_removed_gateway(
     cluster.start_process("gateway-1")
     poll_until(lambda: not list_jobs(cluster))
     cluster.start_process("worker-0")
-    wait_until(lambda: not list_jobs(cluster), "every backup job has ended")
+    wait_for_jobs(cluster)
 
     assert "copy" in list_volume_names(cluster), "the restore job has ended without a volume"
 

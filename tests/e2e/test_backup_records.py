@@ -1,12 +1,12 @@
-"""The catalog's records of backups and jobs after `repository add`, a rollback or a restore."""
+"""The catalog's records of backups after `repository add` or a rollback."""
 
 import shutil
 import time
 
 from known_issues.backup_steps import (
-    GROUP, OFFSITE, add_directory_repository, create_backup, create_database, list_jobs,
-    run_backup_command, start_backup_cluster, wait_for_workers)
-from known_issues.expectations import expect_success, expect_true, fails_sometimes, poll_until
+    GROUP, OFFSITE, add_directory_repository, create_backup, create_database, run_backup_command,
+    start_backup_cluster, wait_for_jobs, wait_for_workers)
+from known_issues.expectations import expect_success, expect_true, poll_until
 from known_issues.steps import create_volumes
 from support.cluster import BINARY, MIB, RELEASE_0_3_BINARY, wait_until
 from support.process_cluster import ProcessCluster, make_clock_environment
@@ -24,15 +24,12 @@ def restart_backup_daemons(cluster: ProcessCluster, binary: str, clock_offset_da
     wait_for_workers(cluster)
 
 
-def wait_for_jobs(cluster: ProcessCluster) -> None:
-    wait_until(lambda: not list_jobs(cluster), "every backup job has ended")
-
-
-@fails_sometimes
 def test_prune_after_a_rollback_keeps_a_backup_whose_commit_is_missing(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
+    cluster.binaries["manager-0"] = RELEASE_0_3_BINARY  # It creates the catalog at version 4.
     start_backup_cluster(cluster)
+    restart_backup_daemons(cluster, BINARY, clock_offset_days=0)
     path = add_directory_repository(cluster, cluster.directory / "repository")
     names = create_volumes(cluster, 2, MIB, *GROUP)
     create_backup(cluster, *GROUP, "initial")
@@ -59,7 +56,6 @@ def test_prune_after_a_rollback_keeps_a_backup_whose_commit_is_missing(
                 "the scheduled prune has deleted a confirmed backup within --keep-backups 30")
 
 
-@fails_sometimes
 def test_verify_reports_a_lost_backup_after_newer_lineages_are_erased(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
@@ -85,7 +81,6 @@ def test_verify_reports_a_lost_backup_after_newer_lineages_are_erased(
                 "verify succeeds without the manifest of db@tuesday")
 
 
-@fails_sometimes
 def test_prune_succeeds_after_a_repository_without_backups_is_emptied(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
