@@ -91,7 +91,8 @@ Result<> run_kind(Attempt& attempt) {
                                        : attempt.start_unix_seconds + kMarkerLockSeconds)
           .and_then([&](bool was_missing) {
             return was_missing || is_emptied(attempt) ? report_erasure(attempt) : Result<>();
-          });
+          })
+          .and_then([&] { return save_lock_duration(attempt.store, attempt.assignment); });
     case proto::Job::KIND_NOT_SET:
       break;
   }
@@ -139,6 +140,9 @@ Result<> run_job(Attempt& attempt) {
   Result<> result =
       attempt.get_job().has_initialize() ? check_mounted(attempt) : check_marker(attempt.store);
   attempt.result.set_is_repository_inaccessible(!result);
+  if (result && attempt.get_job().has_backup()) {
+    result = check_lock_duration(attempt.store, attempt.assignment);
+  }
   result = result.and_then([&] { return run_kind(attempt); });
   // A file server can replace its export with an empty directory, which has no backup to check.
   if (result && (attempt.get_job().has_backup() || attempt.get_job().has_verify())) {
