@@ -50,7 +50,7 @@ bool is_changing_primary(const ClusterState& state, const GroupEntry& group, Ins
 
 class StatusService::StatusBuilder {
  public:
-  explicit StatusBuilder(const LeaderContext& context) : context_(context), state_(context.state) {}
+  explicit StatusBuilder(const AdminContext& context) : context_(context), state_(context.state) {}
 
   // Returns false while groups remain.
   bool add_next_groups() {
@@ -262,6 +262,7 @@ class StatusService::StatusBuilder {
     for (const std::string& name : context_.state.get_failed_schedules()) {
       status_.add_failed_schedules(name);
     }
+    add_lost_standbys();
     context_.control_hosts.add_control_hosts(status_);
     for (const proto::DuplicateProcess& duplicate : status_.duplicate_processes()) {
       add_cause("a second process with the identity of {} {} was refused: {}", duplicate.role(),
@@ -306,6 +307,22 @@ class StatusService::StatusBuilder {
       if (std::string cause = describe_unrepaired_versions(state_, group, health); !cause.empty()) {
         status_.add_causes(std::move(cause));
       }
+    }
+  }
+
+  void add_lost_standbys() {
+    std::set<std::string> names;
+    for (const auto& [name, volume] : state_.get_volumes()) {
+      if (volume->record.is_lost_standby()) {
+        names.insert(name);
+      }
+    }
+    if (!names.empty()) {
+      is_degraded_ = true;
+      add_cause(
+          "a catalog restore has lost the standby of volumes {}; run `standby demote` or "
+          "`standby remove`",
+          format_name_set(names));
     }
   }
 
@@ -378,7 +395,7 @@ class StatusService::StatusBuilder {
     }
   }
 
-  const LeaderContext& context_;
+  const AdminContext& context_;
   const ClusterState& state_;
   proto::ClusterStatus status_;
   AvailabilityAssessment availability_{state_};
@@ -398,7 +415,7 @@ class StatusService::StatusBuilder {
   std::set<std::string> unavailable_volume_names_;
 };
 
-StatusService::StatusService(const LeaderContext& context, const FailureDetector& detector,
+StatusService::StatusService(const AdminContext& context, const FailureDetector& detector,
                              std::function<proto::BackupStatus()> get_backup_status)
     : context_(context),
       detector_(detector),
