@@ -69,9 +69,14 @@ Result<PeerIdentity> Authenticator::identify_caller(const grpc::ServerContext& c
   if (!credential) {
     return PeerIdentity{PeerRole::kAdmin};
   }
-  const auto texts = context.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
-  const std::string text = texts.empty() ? "" : std::string(texts[0].data(), texts[0].size());
-  Result<PeerIdentity> identity = parse_identity(text);
+  std::string text;
+  for (const char* name :
+       {GRPC_X509_PEM_CERT_PROPERTY_NAME, GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME}) {
+    for (const grpc::string_ref& value : context.auth_context()->FindPropertyValues(name)) {
+      text.append(value.data(), value.size());
+    }
+  }
+  Result<PeerIdentity> identity = parse_identity(text, credential);
   if (identity && credential->is_revoked(*identity)) {
     return make_error(ErrorCode::kPermissionDenied, "the certificate of {} is revoked",
                       identity->format_identity());
@@ -79,8 +84,12 @@ Result<PeerIdentity> Authenticator::identify_caller(const grpc::ServerContext& c
   return identity;
 }
 
-Result<PeerIdentity> Authenticator::parse_identity(const std::string& certificate) {
+Result<PeerIdentity> Authenticator::parse_identity(const std::string& certificate,
+                                                   const tls::Credential::Pointer& credential) {
   const std::lock_guard lock(mutex_);
+  if (std::exchange(verifying_credential_, credential) != credential) {
+    identities_.clear();
+  }
   if (const auto entry = identities_.find(certificate); entry != identities_.end()) {
     return entry->second;
   }
@@ -88,7 +97,19 @@ Result<PeerIdentity> Authenticator::parse_identity(const std::string& certificat
     identities_.clear();
   }
   return tls::parse_certificates(certificate, "the client's certificate")
-      .and_then([](const auto& certificates) { return tls::inspect_certificate(*certificates[0]); })
+      .and_then([&](const auto& certificates) -> Result<tls::CertificateInfo> {
+        STACK_OF(X509)* chain = sk_X509_new_null();
+        for (const tls::CertificateOwner& member : certificates) {
+          sk_X509_push(chain, member.get());
+        }
+        const bool is_trusted = credential->has_authority_of(*certificates[0], chain);
+        sk_X509_free(chain);
+        if (!is_trusted) {
+          return make_error(ErrorCode::kPermissionDenied,
+                            "the authority of the client's certificate has been removed");
+        }
+        return tls::inspect_certificate(*certificates[0]);
+      })
       .map([&](const tls::CertificateInfo& info) {
         return identities_[certificate] = info.identity;
       });

@@ -19,17 +19,19 @@ class Authenticator {
 
   // Call once. The server must not outlive this object.
   std::shared_ptr<grpc::ServerCredentials> make_server_credentials();
-  // Fails if the caller's certificate is revoked or has no role.
+  // Fails if the caller's certificate is revoked, or has no role or no current authority.
   Result<PeerIdentity> identify_caller(const grpc::ServerContext& context);
 
  private:
-  Result<PeerIdentity> parse_identity(const std::string& certificate);
+  Result<PeerIdentity> parse_identity(const std::string& certificate,
+                                      const tls::Credential::Pointer& credential);
 
   tls::CredentialReloader reloader_;
   std::shared_ptr<grpc::ServerCredentials> server_credentials_;
   std::mutex mutex_;
   // By the PEM text of a verified certificate. It saves parsing one for each request.
   std::map<std::string, PeerIdentity> identities_;
+  tls::Credential::Pointer verifying_credential_;  // Of `identities_`.
 };
 
 }  // namespace steadydisk::api

@@ -12,6 +12,7 @@
 #include "cli/snapshot_commands.h"
 #include "config/units.h"
 #include "posix/descriptor.h"
+#include "tls/secure_runtime.h"
 
 namespace steadydisk {
 namespace {
@@ -156,6 +157,15 @@ Result<> run_verify(const CommandContext& context, const BackupArguments& argume
 }
 
 Result<> run_usage(const CommandContext& context, const BackupArguments& arguments) {
+  // The measurement commits a barrier. A node denies that by closing the connection, as in an
+  // outage.
+  if (const auto credential = context.load_config().and_then([](const ClientConfig& config) {
+        return load_credential(config.tls_directory, config.manager_addresses);
+      });
+      credential && *credential && (*credential)->get_info().identity.role == PeerRole::kBackup) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "permission denied: `snapshot usage` needs the role admin");
+  }
   return run_in_cluster(context, [&](const Environment& environment) {
     return backup::measure_snapshots(environment, arguments.name).map([&](const auto& usages) {
       Json entries = Json::array();

@@ -15,7 +15,7 @@ std::vector<PeerRole> list_client_roles(PeerRole server_role) {
       return {PeerRole::kAdmin,   PeerRole::kManager, PeerRole::kNode,
               PeerRole::kGateway, PeerRole::kBackup,  PeerRole::kWorker};
     case PeerRole::kReadOnly:  // The exporter.
-      return {PeerRole::kAdmin, PeerRole::kReadOnly};
+      return {PeerRole::kAdmin, PeerRole::kReadOnly, PeerRole::kBackup};
     default:
       return {};
   }
@@ -33,7 +33,9 @@ Result<DaemonSecurity> load_daemon_security(const std::filesystem::path& tls_dir
   }
   const PeerIdentity& identity = (*credential)->get_info().identity;
   const PeerIdentity expected{role, name.value_or(identity.name)};
-  if (identity.role != expected.role || identity.name != expected.name) {
+  const bool has_role =
+      identity.role == role || (identity.role == PeerRole::kBackup && role == PeerRole::kReadOnly);
+  if (!has_role || identity.name != expected.name) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "tls_directory {} holds the credential of {}, but this is {}",
                       tls_directory.string(), identity.format_identity(),

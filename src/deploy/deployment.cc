@@ -70,8 +70,15 @@ Result<> write_daemon(const fs::path& directory, const std::string& host, const 
   const fs::path host_directory = directory / "hosts" / host;
   config.insert("tls_directory", "tls/" + stem);
   return tls::issue_credential(directory / "ca", request, host_directory / "tls" / stem)
-      .and_then(
-          [&](const auto&) { return write_config(host_directory / (stem + ".toml"), config); });
+      .and_then([&](const auto&) -> Result<> {
+        // The installation gives /etc/steadydisk this directory's mode.
+        std::error_code error;
+        fs::permissions(host_directory, fs::perms::others_all, fs::perm_options::remove, error);
+        if (error) {
+          return make_system_error(error.value(), "change the mode of", host_directory.string());
+        }
+        return write_config(host_directory / (stem + ".toml"), config);
+      });
 }
 
 // etcd runs in /etc/steadydisk, so the paths are relative to it.

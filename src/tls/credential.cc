@@ -1,5 +1,6 @@
 #include "tls/credential.h"
 
+#include <algorithm>
 #include <span>
 
 #include "base/check.h"
@@ -23,18 +24,29 @@ void configure_context(SSL_CTX* context) {
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
 }
 
+// Returns X509_V_OK or an error of that family.
+int verify_chain(SSL_CTX* context, X509* certificate, STACK_OF(X509) * intermediates,
+                 unsigned long flags) {
+  const Owner<X509_STORE_CTX, X509_STORE_CTX_free> verification(X509_STORE_CTX_new());
+  X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context), certificate,
+                      intermediates);
+  X509_STORE_CTX_set_flags(verification.get(), flags);
+  if (X509_verify_cert(verification.get()) == 1) {
+    return X509_V_OK;
+  }
+  ERR_clear_error();
+  return std::max(X509_STORE_CTX_get_error(verification.get()), X509_V_ERR_UNSPECIFIED);
+}
+
 // Peers would refuse the certificate for the same reason, with less detail.
 Result<> verify_own_certificate(SSL_CTX* context, const CertificateInfo& info) {
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(context, &intermediates);
-  const Owner<X509_STORE_CTX, X509_STORE_CTX_free> verification(X509_STORE_CTX_new());
-  X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context),
-                      SSL_CTX_get0_certificate(context), intermediates);
-  if (X509_verify_cert(verification.get()) != 1) {
-    ERR_clear_error();
+  if (const int error = verify_chain(context, SSL_CTX_get0_certificate(context), intermediates, 0);
+      error != X509_V_OK) {
     return make_error(ErrorCode::kFailedPrecondition, "{} (expiry={}, checked against {})",
-                      X509_verify_cert_error_string(X509_STORE_CTX_get_error(verification.get())),
-                      format_expiry_time(info.expiry_time), kAuthorityFile);
+                      X509_verify_cert_error_string(error), format_expiry_time(info.expiry_time),
+                      kAuthorityFile);
   }
   return {};
 }
@@ -83,6 +95,11 @@ Result<Credential::Pointer> Credential::parse_files(CredentialFiles files) {
 
 Result<Credential::Pointer> Credential::load_directory(const std::filesystem::path& directory) {
   return read_credential_files(directory).and_then(parse_files);
+}
+
+bool Credential::has_authority_of(X509& certificate, STACK_OF(X509) * intermediates) const {
+  return verify_chain(context_.get(), &certificate, intermediates, X509_V_FLAG_NO_CHECK_TIME) ==
+         X509_V_OK;
 }
 
 bool Credential::has_address(const std::string& address) const {

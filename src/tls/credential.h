@@ -24,6 +24,8 @@ class Credential {
   // Allows TLS 1.3 only, and no session resumption.
   SSL_CTX& get_context() const { return *context_; }
   bool is_revoked(const PeerIdentity& peer) const { return revoked_.contains(peer.serial_number); }
+  // For the peer of an open connection, which outlasts the certificate's expiry.
+  bool has_authority_of(X509& certificate, STACK_OF(X509) * intermediates) const;
   // Whether the certificate may serve on the host of "HOST:PORT".
   bool has_address(const std::string& address) const;
 

@@ -130,6 +130,14 @@ Result<> Session::check_peer(X509_STORE_CTX& verification, bool is_chain_valid) 
   return {};
 }
 
+bool Session::is_peer_trusted(const Credential& credential) const {
+  // A renewal that removes no authority costs no signature check.
+  return !credential.is_revoked(peer_) &&
+         (credential.get_files().authorities.starts_with(credential_->get_files().authorities) ||
+          credential.has_authority_of(*SSL_get0_peer_certificate(ssl_.get()),
+                                      SSL_get_peer_cert_chain(ssl_.get())));
+}
+
 Result<> Session::check_status(int status) {
   const int error = SSL_get_error(ssl_.get(), status);
   if (error == SSL_ERROR_WANT_READ) {

@@ -31,6 +31,8 @@ class Session {
   Result<bool> advance_handshake(std::span<const std::byte>& input);
   // Valid after the handshake.
   const PeerIdentity& get_peer() const { return peer_; }
+  // Whether a reloaded `credential` still accepts the peer. Call after the handshake.
+  bool is_peer_trusted(const Credential& credential) const;
   // Adds the memory that each record uses. Call after the handshake.
   void list_state(PrefetchList& list) const;
 

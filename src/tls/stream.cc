@@ -272,9 +272,10 @@ void Stream::flush_plaintext() {
 }
 
 void Stream::close_if_revoked() {
-  if (state_ == State::kOpen && context_.credential->is_revoked(get_peer())) {
+  if (state_ == State::kOpen && !session_->is_peer_trusted(*context_.credential)) {
     fail_stream({ErrorCode::kPermissionDenied,
-                 fmt::format("the certificate of {} is revoked", get_peer().format_identity())});
+                 fmt::format("the certificate of {} is revoked, or its authority has been removed",
+                             get_peer().format_identity())});
   }
 }
 

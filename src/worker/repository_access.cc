@@ -26,7 +26,28 @@ constexpr size_t kLockDigitCount = 20;
 constexpr std::string_view kFileScheme = "file://";
 constexpr std::string_view kS3Scheme = "s3://";
 
+// A private directory protects a file of any mode.
+bool is_readable_by_all(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  std::error_code error;
+  const auto permits = [&](const std::filesystem::path& checked, perms permission) {
+    return (std::filesystem::status(checked, error).permissions() & permission) != perms::none &&
+           !error;
+  };
+  std::filesystem::path ancestor = std::filesystem::canonical(path, error);
+  bool is_readable = !error && permits(ancestor, perms::others_read);
+  while (is_readable && ancestor.has_relative_path()) {
+    ancestor = ancestor.parent_path();
+    is_readable = permits(ancestor, perms::others_exec);
+  }
+  return is_readable;
+}
+
 Result<> load_credentials(const std::filesystem::path& path, repository::S3Config& config) {
+  if (is_readable_by_all(path)) {
+    return make_error(ErrorCode::kFailedPrecondition, "every user can read {}: run chmod 600 on it",
+                      path.string());
+  }
   std::filesystem::path ca_file;
   SettingTable table;
   table.add_setting("access_key_id", config.access_key_id, "", Presence::kRequired);

@@ -2,7 +2,6 @@
 
 import contextlib
 import re
-import shutil
 import socket
 import ssl
 import struct
@@ -16,7 +15,7 @@ import pytest
 
 from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_always, fails_sometimes, poll_until)
-from known_issues.steps import NEW_BLOCK, OLD_BLOCK, run_with_timeout
+from known_issues.steps import NEW_BLOCK, OLD_BLOCK
 from support.api_cluster import ApiCluster
 from support.cluster import BINARY, MIB, Cluster, run_steadydisk, wait_until
 from support.metrics import scrape_metrics
@@ -47,32 +46,6 @@ def connect_over_tcp(secure: TlsCluster, credential: Path, export: str = "db") -
     return handle
 
 
-@fails_always
-def test_removed_authority_loses_its_open_connections(secure: TlsCluster, tmp_path: Path) -> None:
-    credential = export_over_tcp(secure)
-    handle = connect_over_tcp(secure, credential)
-    handle.pwrite(OLD_BLOCK, 0)
-    run_steadydisk("tls", "init", tmp_path / "new")
-    for name in ("ca-key.pem", "ca-cert.pem"):
-        shutil.copy(tmp_path / "new" / name, secure.authority / name)
-    run_steadydisk("tls", "renew", secure.authority,
-                   *set(secure.tls_directory.iterdir()) - {secure.authority, credential})
-
-    def is_new_connection_refused() -> bool:
-        with contextlib.suppress(AssertionError):  # The listener still has its old certificate.
-            return "UNKNOWN_CA" in str(secure.get_alert("nbd", credential))
-        return False
-    wait_until(is_new_connection_refused, "the gateway has loaded the new authority")
-
-    def is_write_refused() -> bool:
-        try:
-            handle.pwrite(NEW_BLOCK, 0)
-            return False
-        except nbd.Error:
-            return True
-    expect_true(poll_until(is_write_refused, 5), "the open connection still writes")
-
-
 @fails_sometimes
 @pytest.mark.usefixtures("raise_file_limit")
 def test_idle_connections_do_not_keep_a_client_out_of_the_api(secure: TlsCluster) -> None:
@@ -84,27 +57,6 @@ def test_idle_connections_do_not_keep_a_client_out_of_the_api(secure: TlsCluster
 
     code = client.get_code("ListVolumes", timeout=STALL_SECONDS)
     expect_true(code == "OK", f"a client with a valid credential gets {code=}")
-
-
-@fails_always
-def test_snapshot_usage_returns_for_the_backup_role(secure: TlsCluster) -> None:
-    cluster = secure.cluster
-    cluster.create_attached_volume("db", MIB)
-    cluster.write_export("db", OLD_BLOCK)
-    cluster.run_command("snapshot", "create", "db@monday")
-    config_path = secure.write_client_config(secure.issue_credential("backup", "alice"))
-    result = run_with_timeout(cluster, "snapshot", "usage", "db", config_path=config_path)
-
-    expect_true(result.returncode == 0 or "permission denied" in result.stderr,
-                f"returncode={result.returncode}: {result.stderr}")
-
-
-@fails_always
-def test_backup_role_scrapes_the_exporter(secure: TlsCluster) -> None:
-    secure.start_exporter()
-    alert = secure.get_alert("metrics", secure.issue_credential("backup", "alice"))
-
-    expect_true(alert is None, f"the exporter answers with {alert=}")
 
 
 @fails_always

@@ -169,7 +169,6 @@ def test_copied_tombstone_does_not_hide_a_locked_backup(cluster: ProcessCluster)
     expect_restore(cluster, contents, "--id", backup_id)
 
 
-@fails_always
 def test_installation_does_not_expose_the_repository_secret(
         cluster: ProcessCluster, tmp_path: Path) -> None:
     """The manual's `rsync -a` gives /etc/steadydisk the mode of the host's directory."""

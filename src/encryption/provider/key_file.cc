@@ -216,10 +216,20 @@ Result<std::string> add_key_file(const KeyDirectories& directories, std::string_
                       "{} lacks the wrapping key '{}': it is outdated, or of another cluster",
                       directories.front().string(), current_id);
   }
-  if (is_current(*keys.rbegin())) {
+  // The newest key can be that of another site, so a file says which key it was created to replace.
+  const auto make_marker_name = [&] {
+    return fmt::format("{:016x}.replaces-{}", compute_check_value(keys.rbegin()->second),
+                       current_id.substr(current_id.find(':') + 1));
+  };
+  if (std::ranges::none_of(directories, [&](const fs::path& directory) {
+        std::error_code error;
+        return fs::exists(directory / make_marker_name(), error);
+      })) {
     keys.emplace(keys.rbegin()->first + 1, generate_wrapping_key());
   }
-  return write_keys(directories, keys).map([&] { return compute_key_id(keys.rbegin()->second); });
+  return write_keys(directories, keys)
+      .and_then([&] { return replace_file(directories.front() / make_marker_name(), ""); })
+      .map([&] { return compute_key_id(keys.rbegin()->second); });
 }
 
 bool has_key_file(std::string_view description, std::string_view id) {

@@ -20,8 +20,8 @@ using KeyDirectories = std::vector<std::filesystem::path>;
 Result<> create_key_directories(const KeyDirectories& directories);
 
 // Returns the id of a key newer than `current_id`, once each directory durably has the keys of all.
-// Creates that key only if there is none, so a repetition returns the same id. Fails if no
-// directory has `current_id`. Blocks.
+// Creates that key unless the newest was created to replace `current_id`, so a repetition returns
+// the same id. Fails if no directory has `current_id`. Blocks.
 Result<std::string> add_key_file(const KeyDirectories& directories, std::string_view current_id);
 
 inline bool is_key_file_id(std::string_view id) { return id.starts_with("file:"); }

@@ -11,12 +11,14 @@ template <typename Value, typename Function>
 void KeyProvider::run_operation(Callback<Result<Value>> on_done, Function operation,
                                 bool is_urgent) {
   size_t& pending_count = is_urgent ? urgent_pending_count_ : pending_count_;
-  auto finish = [this, &pending_count, on_done = std::move(on_done)](Result<Value> result) mutable {
-    environment_.post_to_loop(
-        [&pending_count, on_done = std::move(on_done), result = std::move(result)]() mutable {
-          --pending_count;
-          on_done(std::move(result));
-        });
+  auto finish = [this, &pending_count, is_urgent,
+                 on_done = std::move(on_done)](Result<Value> result) mutable {
+    environment_.post_to_loop([this, &pending_count, is_urgent, on_done = std::move(on_done),
+                               result = std::move(result)]() mutable {
+      --pending_count;
+      success_count_ += result && !is_urgent ? 1 : 0;
+      on_done(std::move(result));
+    });
   };
   if (++pending_count > kMaxPendingCount) {
     finish(make_error(ErrorCode::kUnavailable, "{} requests await the key provider",

@@ -43,6 +43,10 @@ class KeyProvider {
   // As in KeyWrapper.
   void describe_keys(Callback<Result<std::string>> on_done);
 
+  // Of the calls that are not urgent. While it rises, a call that waits in the queue will get its
+  // turn.
+  uint64_t get_success_count() const { return success_count_; }
+
  private:
   template <typename Value, typename Function>
   void run_operation(Callback<Result<Value>> on_done, Function operation, bool is_urgent = false);
@@ -55,6 +59,7 @@ class KeyProvider {
 
   KeyWrapper& wrapper_;
   Environment environment_;
+  uint64_t success_count_ = 0;
   size_t pending_count_ = 0;
   size_t urgent_pending_count_ = 0;
 };

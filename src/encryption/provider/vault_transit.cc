@@ -16,6 +16,9 @@
 namespace steadydisk {
 namespace {
 
+constexpr long kRedirectStatus = 307;
+constexpr const char* kSecureOriginPattern = "https://[^/@]+";
+constexpr const char* kOriginPattern = R"(https://[^/@]+|http://127(?:\.\d+){3}:\d+)";
 constexpr long kRequestTimeoutMs = 5000;
 constexpr size_t kMaxResponseBytes = 64 << 10;
 constexpr size_t kMaxErrorBytes = 300;
@@ -81,7 +84,8 @@ class VaultWrapper final : public KeyWrapper {
     return std::string(token);
   }
 
-  Result<nlohmann::json> post_request(const std::string& url, const nlohmann::json& request) const {
+  Result<nlohmann::json> post_request(const std::string& url, const nlohmann::json& request,
+                                      bool follows_redirect = true) const {
     const Result<std::string> token = read_token();
     if (!token) {
       return tl::unexpected(token.error());
@@ -116,12 +120,22 @@ class VaultWrapper final : public KeyWrapper {
     }
     long status = 0;
     curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
+    // A standby without request forwarding redirects to the active server, which gets the token.
+    const char* location = nullptr;
+    curl_easy_getinfo(curl, CURLINFO_REDIRECT_URL, &location);
+    if (status == kRedirectStatus && follows_redirect && location != nullptr &&
+        std::regex_match(location, std::regex(fmt::format("(?:{})/v1/.*", url.starts_with("https:")
+                                                                              ? kSecureOriginPattern
+                                                                              : kOriginPattern)))) {
+      return post_request(location, request, /*follows_redirect=*/false);
+    }
     const auto response = nlohmann::json::parse(response_text, nullptr, /*allow_exceptions=*/false);
     if (status / 100 != 2) {
-      return make_error(
-          status >= 500 || status == 429 ? ErrorCode::kUnavailable : ErrorCode::kFailedPrecondition,
-          "Vault has answered {} with status={}: {}", url, status,
-          absl::CEscape(get_string(response, "/errors/0").substr(0, kMaxErrorBytes)));
+      return make_error(status >= 500 || status == 429 || status == kRedirectStatus
+                            ? ErrorCode::kUnavailable
+                            : ErrorCode::kFailedPrecondition,
+                        "Vault has answered {} with status={}: {}", url, status,
+                        absl::CEscape(get_string(response, "/errors/0").substr(0, kMaxErrorBytes)));
     }
     return response;
   }
@@ -134,8 +148,7 @@ class VaultWrapper final : public KeyWrapper {
 }  // namespace
 
 Result<std::unique_ptr<KeyWrapper>> make_vault_wrapper(const VaultOptions& options) {
-  const std::regex pattern(
-      R"(((?:https://[^/@]+|http://127(?:\.\d+){3}:\d+)/v1/[\w./-]+)/keys/([\w.-]+))");
+  const std::regex pattern(fmt::format(R"(((?:{})/v1/[\w./-]+)/keys/([\w.-]+))", kOriginPattern));
   std::smatch match;
   if (!std::regex_match(options.key_url, match, pattern)) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -1,8 +1,10 @@
 #include "manager/tasks/key_tasks.h"
 
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/tenant_name.h"
 #include "encryption/provider/key_file.h"
@@ -120,6 +122,52 @@ class RewrapKeyTask final : public AdminTask {
   KeyWrapping wrapping_;
 };
 
+// A volume that is created during the rotation can get the former wrapping key, as a clone does
+// from its origin. So this task starts once no other has a key left to wrap.
+class RewrapNewKeysTask final : public AdminTask {
+ public:
+  RewrapNewKeysTask(const AdminContext& context, std::set<VolumeId> visited_ids,
+                    std::shared_ptr<const Outcome> advance_outcome)
+      : AdminTask(context, "the new volumes"),
+        visited_ids_(std::move(visited_ids)),
+        advance_outcome_(std::move(advance_outcome)) {}
+
+  // Each wait for the provider has its own bound.
+  Outcome advance_task(bool /*is_expired*/) override {
+    // The unfinished tasks of the request share the outcome.
+    while (task_ || (advance_outcome_.use_count() == 1 && start_next_task())) {
+      const Outcome outcome = task_->advance_task(context_.get_time() - task_start_time_ >=
+                                                  context_.options.request_timeout);
+      if (!outcome || !*outcome) {
+        return outcome;
+      }
+      task_.reset();
+    }
+    return advance_outcome_.use_count() == 1 ? Outcome(Result<>()) : std::nullopt;
+  }
+
+ private:
+  bool start_next_task() {
+    const std::string_view id = get_wrapping_key_id(get_reference_key(context_).ciphertext());
+    for (const auto& [name, volume] : state_.get_volumes()) {
+      const proto::VolumeRecord& record = volume->record;
+      if (get_layout(record).is_encrypted() &&
+          get_wrapping_key_id(record.key().ciphertext()) != id &&
+          visited_ids_.insert(record.id()).second) {
+        task_.emplace(context_, record, advance_outcome_);
+        task_start_time_ = context_.get_time();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  std::set<VolumeId> visited_ids_;
+  std::shared_ptr<const Outcome> advance_outcome_;
+  std::optional<RewrapKeyTask> task_;
+  Instant task_start_time_;
+};
+
 Result<> inherit_key(const proto::VolumeRecord& origin, proto::VolumeRecord& clone) {
   if (!get_layout(origin).is_encrypted()) {
     return {};
@@ -167,6 +215,12 @@ TaskOutcome KeyWrapping::wrap_key(const LeaderContext& context, proto::WrappedKe
     return possible;
   }
   KeyProvider& provider = *context.options.key_provider;
+  if (success_count_ != provider.get_success_count()) {
+    success_count_ = provider.get_success_count();
+    progress_time_ = context.get_time();
+  }
+  const bool is_provider_silent =
+      is_expired && context.get_time() - progress_time_ >= context.options.request_timeout;
   while (true) {
     const proto::WrappedKey& reference = get_reference_key(context);
     const auto& result = wrapped_key_.poll_result([&](auto on_done) {
@@ -175,7 +229,7 @@ TaskOutcome KeyWrapping::wrap_key(const LeaderContext& context, proto::WrappedKe
           ? provider.create_key(reference, std::move(on_done))
           : provider.rewrap_key(key, reference, std::move(on_done));
     });
-    if (TaskOutcome wrapped = await_provider(result, is_expired); !wrapped || !*wrapped) {
+    if (TaskOutcome wrapped = await_provider(result, is_provider_silent); !wrapped || !*wrapped) {
       return wrapped;
     }
     if (reference.check_value() == 0) {
@@ -225,11 +279,14 @@ Result<AdminTasks> plan_key_rotation(const AdminContext& context,
     AdminTasks tasks;
     tasks.push_back(
         std::make_unique<AdvanceWrappingKeyTask>(context, request.wrapping_key_id(), outcome));
+    std::set<VolumeId> volume_ids;
     for (const auto& [name, volume] : context.state.get_volumes()) {
       if (get_layout(volume->record).is_encrypted()) {
         tasks.push_back(std::make_unique<RewrapKeyTask>(context, volume->record, outcome));
+        volume_ids.insert(volume->record.id());
       }
     }
+    tasks.push_back(std::make_unique<RewrapNewKeysTask>(context, std::move(volume_ids), outcome));
     return tasks;
   });
 }

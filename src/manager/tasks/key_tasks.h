@@ -45,6 +45,8 @@ class KeyWrapping {
   PendingResult<proto::WrappedKey> wrapped_key_;
   ProviderComparison comparison_;
   uint64_t reference_check_value_ = 0;  // With which `wrapped_key_` was requested.
+  uint64_t success_count_ = 0;          // Of the provider, which reached it at `progress_time_`.
+  Instant progress_time_;
 };
 
 // Gives a new volume its origin's key, the adopted one, a new one or none.
