@@ -33,7 +33,7 @@ struct StoreStatistics {
   uint64_t device_read_bytes = 0;
   uint64_t device_written_bytes = 0;
   uint64_t checkpoint_count = 0;
-  uint64_t damaged_metadata_block_count = 0;  // Found by scrub_metadata().
+  uint64_t damaged_metadata_block_count = 0;  // Found by the recovery or by scrub_metadata().
   uint64_t metadata_capacity_bytes = 0;
   uint64_t history_bytes = 0;  // The part of metadata_bytes that get_max_history_bytes() bounds.
   bool is_device_unreadable = false;  // See probe_device().
@@ -125,7 +125,8 @@ inline constexpr LogPosition kUnknownPosition{std::numeric_limits<Term>::max(),
 // each affected replica, creating `restart` with a zero mark if there is none:
 //  - A tail entry with unreadable data stays, without its data. The position is the tail's last.
 //  - If the journal ends in a damaged record, the position is kUnknownPosition, for all replicas.
-// Damage to metadata that later records prove to have been durable fails with kCorruption.
+// Damage to metadata that later records prove to have been durable fails with kCorruption, unless
+// parity or a copy replaces it.
 [[nodiscard]] std::shared_ptr<void> open_block_store(
     Runtime runtime, Device& device, BackgroundScheduler& scheduler, StoreOptions options,
     Callback<Result<std::unique_ptr<BlockStore>>> on_done);

@@ -1,14 +1,14 @@
 #include <gmock/gmock.h>
 
+#include "store/checkpoint_damage_fixture.h"
 #include "store/persistence/checkpoint_space.h"
 #include "store/persistence/journal_format.h"
-#include "store/store_fixture.h"
 
 namespace steadydisk {
 namespace {
 
 // The checkpoint log has 1 MiB, and the data area 6.6 MiB. A split adds 32 KB to a replica.
-class CheckpointOverflowTest : public StoreFixture {
+class CheckpointOverflowTest : public CheckpointDamageFixture {
  protected:
   static constexpr SnapshotEpoch kSnapshotCount = 2000;
   static constexpr MemberId kFirstSplitId = 2;
@@ -130,6 +130,40 @@ TEST_F(CheckpointOverflowTest, StateAboveTheLogSizeOpensAndReturnsToTheRingAfter
   EXPECT_EQ(count_used_slots(), kBlockCount / 2);
   ASSERT_NO_FATAL_FAILURE(expect_restart());
   expect_scattered_data(kBlockCount);
+}
+
+TEST_F(CheckpointOverflowTest, OverflowPagesAndIndexBlocksAreRepaired) {
+  create_replicas(60);
+  write_scattered_data(1536);
+  split_snapshots();
+  sync_store();
+  raise_format_version();
+  save_image();
+  std::vector<Slot> blocks;
+  for (BlockReference reference :
+       {saved_superblock.overflow_index, saved_superblock.overflow_index_copy}) {
+    for (OverflowIndexBlock index; reference.block != kNoSlot; reference = index.previous) {
+      ASSERT_TRUE(Decoder(get_saved_block(reference.block).get_bytes()).decode(index));
+      blocks.insert(blocks.end(), {reference.block, index.runs.back().first_block});
+    }
+  }
+  ASSERT_GE(blocks.size(), 8);  // Each chain has several blocks.
+  for (const Slot block : blocks) {
+    for (const Buffer& contents : {Buffer(), make_test_data({0, 1}, 1)}) {
+      ASSERT_TRUE(has_saved_state(open_with_damage({{block, contents}}))) << block;
+      ASSERT_EQ(get_damaged_block_count(), 1);
+    }
+  }
+  ASSERT_TRUE(has_saved_state(restart_store()));
+  EXPECT_EQ(get_damaged_block_count(), 0);
+  expect_scattered_data(1536);
+  EXPECT_FALSE(open_with_damage({{saved_superblock.overflow_index.block, Buffer()},
+                                 {saved_superblock.overflow_index_copy.block, Buffer()}}));
+
+  ASSERT_TRUE(open_with_damage({}));
+  delete_snapshots();
+  world.run_for(10s);
+  EXPECT_EQ(count_used_slots(), 1536 / 2);
 }
 
 class OverflowPowerLossTest : public CheckpointOverflowTest {

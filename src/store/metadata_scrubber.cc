@@ -64,6 +64,8 @@ void MetadataScrubber::schedule_scrub_step() {
         permit_ = std::move(permit);
         if (area_ == Area::kSuperblocks) {
           verify_superblock();
+        } else if (area_ == Area::kLogParity) {
+          verify_log_parity();
         } else if (area_ == Area::kJournal) {
           verify_journal_blocks();
         } else {
@@ -96,8 +98,24 @@ void MetadataScrubber::verify_superblock() {
                   report_damage("superblock", position_);
                 }
                 if (++position_ == kSuperblockCopyCount) {
-                  start_area(Area::kJournal, 0);
+                  start_area(checkpointer_.get_superblock().log_parity.block == kNoSlot
+                                 ? Area::kJournal
+                                 : Area::kLogParity,
+                             0);
                 }
+              });
+}
+
+void MetadataScrubber::verify_log_parity() {
+  const BlockReference parity = checkpointer_.get_superblock().log_parity;
+  read_blocks(parity.block, LogParity::kBlockCount,
+              [this, parity](std::span<const std::byte> blocks) {
+                // The blocks of a replaced parity may have been overwritten during the read.
+                if (parity == checkpointer_.get_superblock().log_parity &&
+                    compute_hash(blocks) != parity.hash) {
+                  report_damage("checkpoint log's parity", 0);
+                }
+                start_area(Area::kJournal, 0);
               });
 }
 

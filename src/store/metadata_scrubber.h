@@ -5,10 +5,10 @@
 
 namespace steadydisk {
 
-// Verifies the superblocks, the whole journal ring and the checkpoint log, which otherwise only a
-// restart reads. The state in memory is intact, so it repairs damage by writing padding records
-// until the journal has overwritten it or a new checkpoint has made it obsolete. In the same way
-// it moves an overflowed checkpoint log back into its ring, once the state fits that.
+// Verifies the superblocks, the whole journal ring, the checkpoint log and its parity, which
+// otherwise only a restart reads. The state in memory is intact, so it repairs damage by writing
+// padding records until the journal has overwritten it or a new checkpoint has made it obsolete. In
+// the same way it moves an overflowed checkpoint log back into its ring, once the state fits that.
 class MetadataScrubber {
  public:
   MetadataScrubber(EventLoop& loop, StoreDevice& device, BackgroundScheduler& scheduler,
@@ -19,7 +19,7 @@ class MetadataScrubber {
   uint64_t get_damaged_block_count() const { return damaged_block_count_; }
 
  private:
-  enum class Area : uint8_t { kNone, kSuperblocks, kJournal, kCheckpointLog };
+  enum class Area : uint8_t { kNone, kSuperblocks, kLogParity, kJournal, kCheckpointLog };
   // Receives at most one step of blocks. They are zero, and so invalid, if the read failed.
   using ReadHandler = Callback<std::span<const std::byte>>;
 
@@ -27,6 +27,7 @@ class MetadataScrubber {
   void schedule_scrub_step();
   void read_blocks(uint64_t first_block, uint64_t count, ReadHandler on_done);
   void verify_superblock();
+  void verify_log_parity();
   void verify_journal_blocks();
   void verify_log_pages();
   void report_damage(std::string_view area_name, uint64_t position);

@@ -13,6 +13,7 @@
 #include "store/persistence/inline_replay.h"
 #include "store/persistence/journal_loader.h"
 #include "store/persistence/journal_reset.h"
+#include "store/persistence/page_rebuilder.h"
 #include "store/persistence/superblock_loader.h"
 #include "store/persistence/torn_write_detector.h"
 
@@ -86,22 +87,54 @@ class Recovery {
       journal_reader_.emplace(std::move(journal),
                               JournalIdentity{superblock_.store_id, superblock_.generation},
                               superblock_.journal_start);
-      torn_write_detector_.emplace(*journal_reader_);
-      core_->checkpoint_space->load_index(superblock_.overflow_index,
-                                          [this] { replay_checkpoint_log(); });
+      core_->checkpoint_space->load_index(superblock_, [this](uint64_t damaged_index_count) {
+        if (damaged_index_count > 0) {
+          spdlog::warn(
+              "a copy of the checkpoint log's index is damaged, and is being rewritten "
+              "(store_id={})",
+              superblock_.store_id);
+          core_->repaired_metadata_block_count += damaged_index_count;
+        }
+        replay_checkpoint_log();
+      });
     });
   }
 
   void replay_checkpoint_log() {
-    checkpoint_replay_.emplace(core_->loop, core_->device, *core_->checkpoint_space, superblock_,
-                               core_->state, on_release_, [this](ReplayStarts replay_starts) {
-                                 checkpoint_replay_.reset();
-                                 core_->checkpointer.emplace(core_->device, core_->scheduler,
-                                                             *core_->checkpoint_space, core_->state,
-                                                             superblock_, std::move(replay_starts));
-                                 record_spare_positions();
-                                 replay_journal();
-                               });
+    // A failed replay may have reported the slots of a stale page.
+    torn_write_detector_.emplace(*journal_reader_);
+    checkpoint_replay_.emplace(
+        core_->loop, core_->device, *core_->checkpoint_space, superblock_, rebuilt_pages_,
+        core_->state, on_release_, [this](Result<ReplayStarts> replay_starts) {
+          checkpoint_replay_.reset();
+          if (!replay_starts) {
+            rebuild_pages(replay_starts.error());
+            return;
+          }
+          core_->checkpointer.emplace(core_->device, core_->scheduler, *core_->checkpoint_space,
+                                      core_->state, superblock_, std::move(*replay_starts));
+          record_spare_positions();
+          replay_journal();
+        });
+  }
+
+  // The second replay verifies the whole log again, with the rebuilt pages.
+  void rebuild_pages(const Error& replay_error) {
+    if (superblock_.log_parity.block == kNoSlot || page_rebuilder_) {
+      core_->device.report_failure(replay_error);
+      return;
+    }
+    page_rebuilder_.emplace(
+        core_->device, *core_->checkpoint_space, superblock_,
+        [this, replay_error](Result<RebuiltPages> pages) {
+          if (!pages) {
+            check_result<void>(make_error(replay_error.code, "{}; {}", replay_error.message,
+                                          pages.error().message));
+            return;
+          }
+          rebuilt_pages_ = std::move(*pages);
+          replay_checkpoint_log();
+        });
   }
 
   // A spare of 0.2.0 forgets its damaged position, so an earlier recovery may have found any of its
@@ -201,14 +234,32 @@ class Recovery {
 
   void repair_superblocks() {
     if (!stale_copy_index_) {
-      write_inline_data();
+      write_rebuilt_pages();
       return;
     }
     count_rare_path<"store.superblock_repaired">();
     // A power loss could garble the only intact copy if that were written too.
     core_->device.write_blocks(*stale_copy_index_ * kBlocksPerSuperblockCopy,
                                {encode_superblock(superblock_)}, IoClass::kBackground,
-                               [this] { write_inline_data(); });
+                               [this] { write_rebuilt_pages(); });
+  }
+
+  // A power loss can garble only the page that was damaged already.
+  void write_rebuilt_pages() {
+    if (rebuilt_pages_.empty()) {
+      write_inline_data();
+      return;
+    }
+    const auto page = rebuilt_pages_.extract(rebuilt_pages_.begin());
+    const Slot block = core_->checkpoint_space->locate_pages(page.key(), 1).first_block;
+    count_rare_path<"store.checkpoint_page_rebuilt">();
+    ++core_->repaired_metadata_block_count;
+    spdlog::warn(
+        "the checkpoint log is damaged at position={} (device block={}), and is being rewritten "
+        "from its parity (store_id={})",
+        page.key(), block, superblock_.store_id);
+    core_->device.write_blocks(block, {page.mapped()}, IoClass::kBackground,
+                               [this] { write_rebuilt_pages(); });
   }
 
   // It is durable before the checkpoint that releases its records.
@@ -462,6 +513,8 @@ class Recovery {
     torn_write_detector_->record_released_slot(slot, checksum);
   };
   std::optional<CheckpointReplay> checkpoint_replay_;
+  std::optional<PageRebuilder> page_rebuilder_;
+  RebuiltPages rebuilt_pages_;                                    // Until they are written.
   std::map<MemberId, LogPosition> checkpointed_spare_positions_;  // Of each spare's last entry.
 
   std::optional<JournalLoader> journal_loader_;

@@ -36,6 +36,7 @@ struct StoreCore {
   StoreMemoryBudget memory_budget;
   uint64_t excess_memory_bytes = 0;  // See BlockStore::record_resident_bytes().
   std::set<std::pair<MemberId, LogIndex>> possibly_torn_entries;  // See BlockStore::may_be_torn().
+  uint64_t repaired_metadata_block_count = 0;                     // By the recovery.
   std::optional<DataArea> data_area;
   std::optional<CheckpointSpace> checkpoint_space;
   std::optional<Checkpointer> checkpointer;

@@ -49,6 +49,12 @@ bool CheckpointPage::is_intact() const {
   return header.hash == hash_page(bytes_) && header.payload_size <= kPagePayloadSize;
 }
 
+uint64_t CheckpointPage::get_hash() const { return read_page_header(bytes_).hash; }
+
+uint64_t CheckpointPage::get_previous_hash() const {
+  return read_page_header(bytes_).previous_hash;
+}
+
 std::span<const std::byte> CheckpointPage::get_payload() const {
   return bytes_.subspan(sizeof(PageHeader),
                         std::min<size_t>(read_page_header(bytes_).payload_size, kPagePayloadSize));
@@ -60,9 +66,8 @@ std::optional<PassMark> CheckpointPage::get_start_mark() const {
 }
 
 bool PageChain::append_page(const CheckpointPage& page) {
-  const PageHeader header = read_page_header(page.bytes_);
-  const bool is_chained = ends_with(header.previous_hash);
-  last_page_hash_ = header.hash;
+  const bool is_chained = ends_with(page.get_previous_hash());
+  last_page_hash_ = page.get_hash();
   return is_chained;
 }
 

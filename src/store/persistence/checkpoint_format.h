@@ -28,11 +28,12 @@ class CheckpointPage {
   explicit CheckpointPage(std::span<const std::byte> bytes) : bytes_(bytes) {}
 
   bool is_intact() const;
+  uint64_t get_hash() const;
+  uint64_t get_previous_hash() const;
   std::span<const std::byte> get_payload() const;
   std::optional<PassMark> get_start_mark() const;
 
  private:
-  friend class PageChain;
   std::span<const std::byte> bytes_;
 };
 

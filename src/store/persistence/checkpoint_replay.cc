@@ -31,13 +31,15 @@ MemberId get_member_id(const Change& change) {
 
 CheckpointReplay::CheckpointReplay(EventLoop& loop, StoreDevice& device,
                                    const CheckpointSpace& space, const Superblock& superblock,
-                                   StoreState& state, ReleaseObserver on_release,
-                                   Callback<ReplayStarts> on_done)
+                                   RebuiltPages rebuilt_pages, StoreState& state,
+                                   ReleaseObserver on_release,
+                                   Callback<Result<ReplayStarts>> on_done)
     : loop_(loop),
       device_(device),
       space_(space),
       superblock_(superblock),
       ring_(Geometry(superblock.block_count).checkpoint_log),
+      rebuilt_pages_(std::move(rebuilt_pages)),
       state_(state),
       on_release_(on_release),
       on_done_(std::move(on_done)),
@@ -52,7 +54,7 @@ CheckpointReplay::CheckpointReplay(EventLoop& loop, StoreDevice& device,
   for (size_t count = 0; count < kWindowCount; ++count) {
     read_window(Buffer::allocate(page_count * kBlockSize));
   }
-  device_.defer_callback([this] { start_window(); });
+  device_.defer_callback(lifetime_.bind([this] { start_window(); }));
 }
 
 uint64_t CheckpointReplay::get_max_memory_bytes(const Geometry& geometry) {
@@ -65,16 +67,28 @@ void CheckpointReplay::read_window(const Buffer& memory) {
   const uint64_t end = std::min(superblock_.log_end, start + memory.size() / kBlockSize);
   Window& window = windows_.emplace_back(Window{memory.get_slice(0, (end - start) * kBlockSize)});
   while (read_position_ < end) {
+    // The block of a rebuilt page may be unreadable.
+    const auto rebuilt = rebuilt_pages_.lower_bound(read_position_);
+    const uint64_t read_end = rebuilt == rebuilt_pages_.end() ? end : std::min(end, rebuilt->first);
+    if (read_position_ == read_end) {
+      std::ranges::copy(rebuilt->second.get_bytes(),
+                        memory.data() + (read_position_++ - start) * kBlockSize);
+      continue;
+    }
     const PageRun run =
-        space_.locate_pages(read_position_, std::min(kPagesPerRead, end - read_position_));
+        space_.locate_pages(read_position_, std::min(kPagesPerRead, read_end - read_position_));
     const uint64_t count = run.block_count;
     ++window.pending_read_count;
     device_.read_blocks(run.first_block,
                         memory.get_slice((read_position_ - start) * kBlockSize, count * kBlockSize),
-                        IoClass::kBackground, [this, &window](const Result<>& result) {
+                        IoClass::kBackground,
+                        lifetime_.bind([this, &window](const Result<>& result) {
                           --window.pending_read_count;
-                          result ? start_window() : device_.report_failure(result.error());
-                        });
+                          result ? start_window()
+                                 : finish_replay(make_error(result.error().code,
+                                                            "the checkpoint log is unreadable: {}",
+                                                            result.error().message));
+                        }));
     read_position_ += count;
   }
 }
@@ -84,16 +98,12 @@ void CheckpointReplay::start_window() {
     return;
   }
   std::vector<size_t> payload_offsets;
-  uint64_t position = position_;
   for (Bytes pages = windows_.front().pages.get_bytes(); !pages.empty();
-       pages = pages.subspan(kBlockSize), ++position) {
+       pages = pages.subspan(kBlockSize)) {
     const CheckpointPage page(pages.first(kBlockSize));
     if (!chain_.append_page(page)) {
       report_corruption("has a damaged page");
       return;
-    }
-    if (const std::optional<PassMark> mark = page.get_start_mark()) {
-      replay_starts_.add_checkpoint(position, *mark);
     }
     payload_offsets.push_back(payload_size_);
     payload_size_ += page.get_payload().size();
@@ -105,8 +115,13 @@ void CheckpointReplay::start_window() {
 void CheckpointReplay::copy_payloads(const std::vector<size_t>& payload_offsets) {
   const auto copy_pages = [this, payload_offsets,
                            pages = windows_.front().pages.get_bytes()](size_t task_index) {
-    const size_t end = std::min(payload_offsets.size(), (task_index + 1) * kPagesPerTask);
-    for (size_t number = task_index * kPagesPerTask; number < end; ++number) {
+    // The longest task starts first.
+    if (task_index == 0) {
+      record_replay_starts(pages);
+      return true;
+    }
+    const size_t end = std::min(payload_offsets.size(), task_index * kPagesPerTask);
+    for (size_t number = (task_index - 1) * kPagesPerTask; number < end; ++number) {
       const CheckpointPage page(pages.subspan(number * kBlockSize, kBlockSize));
       if (!page.is_intact()) {
         return false;
@@ -115,11 +130,22 @@ void CheckpointReplay::copy_payloads(const std::vector<size_t>& payload_offsets)
     }
     return true;
   };
-  run_tasks((payload_offsets.size() + kPagesPerTask - 1) / kPagesPerTask, copy_pages,
+  run_tasks(1 + (payload_offsets.size() + kPagesPerTask - 1) / kPagesPerTask, copy_pages,
             "has a damaged page", [this] {
               read_window(windows_.front().pages);
               split_frames();
             });
+}
+
+void CheckpointReplay::record_replay_starts(Bytes pages) {
+  for (uint64_t position = position_; !pages.empty();
+       pages = pages.subspan(kBlockSize), ++position) {
+    const Bytes page = pages.first(kBlockSize);
+    if (const std::optional<PassMark> mark = CheckpointPage(page).get_start_mark()) {
+      replay_starts_.add_checkpoint(position, *mark);
+    }
+    replay_starts_.add_pages(position, page);
+  }
 }
 
 void CheckpointReplay::split_frames() {
@@ -183,8 +209,7 @@ void CheckpointReplay::finish_window() {
     for (StoreState& shard : shards_) {
       state_.merge_shard(std::move(shard));
     }
-    // The callback may destroy this object.
-    std::exchange(on_done_, nullptr)(std::move(replay_starts_));
+    finish_replay(std::move(replay_starts_));
   }
 }
 
@@ -204,11 +229,13 @@ void CheckpointReplay::run_tasks(size_t task_count, std::function<bool(size_t)> 
 }
 
 void CheckpointReplay::report_corruption(std::string_view problem) {
-  device_.report_failure(
-      make_error(ErrorCode::kCorruption,
-                 "the checkpoint log {} in the window at position={} (log_end={})", problem,
-                 position_, superblock_.log_end)
-          .value());
+  finish_replay(make_error(ErrorCode::kCorruption,
+                           "the checkpoint log {} in the window at position={} (log_end={})",
+                           problem, position_, superblock_.log_end));
+}
+
+void CheckpointReplay::finish_replay(Result<ReplayStarts> result) {
+  std::exchange(on_done_, nullptr)(std::move(result));
 }
 
 }  // namespace steadydisk

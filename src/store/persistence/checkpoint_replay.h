@@ -5,6 +5,8 @@
 
 #include "store/persistence/checkpoint_format.h"
 #include "store/persistence/checkpoint_space.h"
+#include "store/persistence/page_rebuilder.h"
+#include "store/persistence/replay_starts.h"
 
 namespace steadydisk {
 
@@ -13,11 +15,12 @@ namespace steadydisk {
 // independent: each belongs to one shard, which applies its changes in log order.
 class CheckpointReplay {
  public:
-  // Moves the result into `state` before `on_done`. An error is reported to `device` instead.
+  // Moves the result into `state` only if the whole log is correct. `on_done` may destroy this
+  // object, and must do so after an error. `rebuilt_pages` replace those of the device.
   // `on_release` runs on several threads, and its target must outlive the replay.
   CheckpointReplay(EventLoop& loop, StoreDevice& device, const CheckpointSpace& space,
-                   const Superblock& superblock, StoreState& state, ReleaseObserver on_release,
-                   Callback<ReplayStarts> on_done);
+                   const Superblock& superblock, RebuiltPages rebuilt_pages, StoreState& state,
+                   ReleaseObserver on_release, Callback<Result<ReplayStarts>> on_done);
 
   // An estimate of the most memory that a replay needs beside the state.
   static uint64_t get_max_memory_bytes(const Geometry& geometry);
@@ -47,16 +50,19 @@ class CheckpointReplay {
   // Calls `on_done` unless a task returns false, which is reported as `problem`.
   void run_tasks(size_t task_count, std::function<bool(size_t)> task, std::string_view problem,
                  Callback<> on_done);
+  void record_replay_starts(Bytes pages);
   void report_corruption(std::string_view problem);
+  void finish_replay(Result<ReplayStarts> result);
 
   EventLoop& loop_;
   StoreDevice& device_;
   const CheckpointSpace& space_;
   const Superblock superblock_;
   const BlockRing ring_;
+  const RebuiltPages rebuilt_pages_;
   StoreState& state_;
   ReleaseObserver on_release_;
-  Callback<ReplayStarts> on_done_;
+  Callback<Result<ReplayStarts>> on_done_;
 
   uint64_t read_position_;
   uint64_t position_;  // Of the first window.
@@ -69,6 +75,7 @@ class CheckpointReplay {
   size_t parsed_size_ = 0;
   std::vector<Section> sections_;
   std::array<StoreState, kShardCount> shards_;
+  Lifetime lifetime_;
   std::shared_ptr<void> tasks_;  // Last, because they use the other members.
 };
 

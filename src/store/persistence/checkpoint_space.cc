@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "store/persistence/log_parity.h"
 
 namespace steadydisk {
 namespace {
@@ -17,30 +18,53 @@ void append_run_blocks(const PageRun& run, std::vector<Slot>& blocks) {
 
 }  // namespace
 
-void CheckpointSpace::load_index(BlockReference reference, Callback<> on_done) {
+void CheckpointSpace::load_index(const Superblock& superblock, Callback<uint64_t> on_done) {
+  read_index(superblock.overflow_index, {},
+             [this, copy_reference = superblock.overflow_index_copy,
+              on_done = std::move(on_done)](Result<Index> index) mutable {
+               read_index(copy_reference, {},
+                          [this, index = std::move(index),
+                           on_done = std::move(on_done)](Result<Index> copy) mutable {
+                            if (!index && (!copy || copy->blocks.empty())) {
+                              device_.report_failure(index.error());
+                              return;
+                            }
+                            runs_ = (index ? index : copy)->runs;
+                            // The blocks of a damaged chain become free. The next checkpoint
+                            // replaces both chains.
+                            index_blocks_ = index.value_or(Index{}).blocks;
+                            std::ranges::copy(copy.value_or(Index{}).blocks,
+                                              std::back_inserter(index_blocks_));
+                            on_done(index && copy ? 0 : 1);
+                          });
+             });
+}
+
+void CheckpointSpace::read_index(BlockReference reference, Index index,
+                                 Callback<Result<Index>> on_done) {
   if (reference.block == kNoSlot) {
-    on_done();
+    on_done(std::move(index));
     return;
   }
   const Buffer bytes = Buffer::allocate(kBlockSize);
-  device_.read_blocks(
-      reference.block, bytes, IoClass::kBackground,
-      [this, reference, bytes, on_done = std::move(on_done)](const Result<>& result) mutable {
-        OverflowIndexBlock index;
-        if (!result) {
-          device_.report_failure(result.error());
-        } else if (compute_hash(bytes.get_bytes()) != reference.hash ||
-                   !Decoder(bytes.get_bytes()).decode(index)) {
-          device_.report_failure(make_error(ErrorCode::kCorruption,
-                                            "the checkpoint log has a damaged index at block={}",
-                                            reference.block)
-                                     .value());
-        } else {
-          index_blocks_.push_back(reference.block);
-          runs_.insert(runs_.begin(), index.runs.begin(), index.runs.end());
-          load_index(index.previous, std::move(on_done));
-        }
-      });
+  device_.read_blocks(reference.block, bytes, IoClass::kBackground,
+                      [this, reference, bytes, index = std::move(index),
+                       on_done = std::move(on_done)](const Result<>& result) mutable {
+                        OverflowIndexBlock block;
+                        if (!result) {
+                          on_done(tl::unexpected(result.error()));
+                        } else if (compute_hash(bytes.get_bytes()) != reference.hash ||
+                                   !Decoder(bytes.get_bytes()).decode(block)) {
+                          on_done(make_error(ErrorCode::kCorruption,
+                                             "the checkpoint log has a damaged index at block={}",
+                                             reference.block));
+                        } else {
+                          index.blocks.push_back(reference.block);
+                          index.runs.insert(index.runs.begin(), block.runs.begin(),
+                                            block.runs.end());
+                          read_index(block.previous, std::move(index), std::move(on_done));
+                        }
+                      });
 }
 
 std::vector<Slot> CheckpointSpace::list_blocks() const {
@@ -107,17 +131,31 @@ bool CheckpointSpace::allocate_pages(const Superblock& superblock, uint64_t coun
 }
 
 std::optional<std::vector<BlockWrite>> CheckpointSpace::prepare_index(Superblock& next) {
-  auto run = find_run(next.log_start);
+  std::vector<BlockWrite> writes;
+  const std::optional<BlockReference> index = append_index_writes(next.log_start, writes);
+  if (!index) {
+    return std::nullopt;
+  }
+  next.overflow_index = *index;
+  if (next.format_version >= kLogParityVersion) {
+    next.overflow_index_copy =
+        append_index_writes(next.log_start, writes).value_or(BlockReference{});
+  }
+  return writes;
+}
+
+std::optional<BlockReference> CheckpointSpace::append_index_writes(
+    uint64_t log_start, std::vector<BlockWrite>& writes) {
+  auto run = find_run(log_start);
   const std::optional<SlotList> blocks =
       allocate_blocks((runs_.cend() - run + kRunsPerIndexBlock - 1) / kRunsPerIndexBlock);
   if (!blocks) {
     return std::nullopt;
   }
-  next_index_blocks_.assign(blocks->begin(), blocks->end());
-  next.overflow_index = {};
-  std::vector<BlockWrite> writes;
+  next_index_blocks_.insert(next_index_blocks_.end(), blocks->begin(), blocks->end());
+  BlockReference reference;
   for (const Slot block : *blocks) {
-    OverflowIndexBlock index{.previous = next.overflow_index};
+    OverflowIndexBlock index{.previous = reference};
     for (; run != runs_.end() && index.runs.size() < kRunsPerIndexBlock; ++run) {
       index.runs.push_back(*run);
     }
@@ -125,10 +163,10 @@ std::optional<std::vector<BlockWrite>> CheckpointSpace::prepare_index(Superblock
     Encoder(bytes).encode(index);
     STEADYDISK_CHECK(bytes.size() <= kBlockSize, "size_bytes={}", bytes.size());
     bytes.resize(kBlockSize);
-    next.overflow_index = {block, compute_hash(bytes)};
+    reference = {block, compute_hash(bytes)};
     append_slot_writes({&block, 1}, Buffer::copy_from(bytes), writes);
   }
-  return writes;
+  return reference;
 }
 
 void CheckpointSpace::release_blocks(const Superblock& superblock) {

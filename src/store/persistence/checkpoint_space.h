@@ -30,14 +30,16 @@ struct OverflowIndexBlock {
 
 // Assigns device blocks to the pages of the checkpoint log. A page whose block of the ring is still
 // in use overflows into a free slot or, if there is none, into a block beyond the formatted size.
-// Admission normally prevents that. Each checkpoint with such pages writes a new index of them.
+// Admission normally prevents that. Each checkpoint with such pages writes a new index of them,
+// and from kLogParityVersion a copy of that index if enough blocks are free.
 class CheckpointSpace {
  public:
   CheckpointSpace(StoreDevice& device, DataArea& data_area, const Geometry& geometry)
       : device_(device), data_area_(data_area), geometry_(geometry) {}
 
-  // Reads the index that starts at `reference`. An error is reported to the device instead.
-  void load_index(BlockReference reference, Callback<> on_done);
+  // Reads the index and its copy, and passes how many of the two are damaged. If neither is intact,
+  // the error is reported to the device instead.
+  void load_index(const Superblock& superblock, Callback<uint64_t> on_done);
   // The overflow pages and the index blocks.
   std::vector<Slot> list_blocks() const;
   // As SlotAllocator::claim_slots_concurrently(), for the blocks that load_index() has found. Call
@@ -54,12 +56,23 @@ class CheckpointSpace {
   // The steps of a checkpoint, in order. The first two fail if too few blocks are free.
   // Assigns blocks to the `count` pages that follow the log of the durable `superblock`.
   [[nodiscard]] bool allocate_pages(const Superblock& superblock, uint64_t count);
-  // Sets `next.overflow_index`, and returns the writes that must be durable before `next` is.
+  // Sets the index references of `next`, and returns the writes that must be durable before `next`
+  // is.
   std::optional<std::vector<BlockWrite>> prepare_index(Superblock& next);
   // Frees what the durable `superblock` no longer needs.
   void release_blocks(const Superblock& superblock);
 
  private:
+  struct Index {
+    std::deque<PageRun> runs;
+    std::vector<Slot> blocks;
+  };
+
+  // Prepends the blocks from `reference` backwards to `index`.
+  void read_index(BlockReference reference, Index index, Callback<Result<Index>> on_done);
+  // Allocates and encodes an index of the runs from `log_start`. Null if too few blocks are free.
+  std::optional<BlockReference> append_index_writes(uint64_t log_start,
+                                                    std::vector<BlockWrite>& writes);
   // The first run that ends after `position`.
   std::deque<PageRun>::const_iterator find_run(uint64_t position) const;
   bool is_ring_block_free(uint64_t position, uint64_t log_start) const;

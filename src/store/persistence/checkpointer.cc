@@ -164,24 +164,35 @@ void Checkpointer::run_step(std::unique_ptr<BackgroundScheduler::Permit> permit)
   next.log_start = replay_starts_.advance_start(next.pass_cursor).value_or(next.log_start);
   const Buffer pages = encode_pages(std::span(bytes).first(size), start_mark, next.last_page_hash);
   bytes.erase(bytes.begin(), bytes.begin() + static_cast<ptrdiff_t>(size));
+  replay_starts_.add_pages(next.log_end, pages.get_bytes());
   next.log_end += pages.size() / kBlockSize;
 
   const bool is_last = bytes.empty() && checkpoint_->remaining_frame_count == 0;
+  std::vector<BlockWrite> writes{{run.first_block, pages.size() / kBlockSize, {pages}}};
+  if (is_last && next.format_version >= kLogParityVersion) {
+    const Buffer parity = Buffer::copy_from(replay_starts_.get_parity().get_bytes());
+    next.log_parity = {LogParity::get_next_first_block(superblock_),
+                       compute_hash(parity.get_bytes())};
+    writes.push_back({next.log_parity.block, LogParity::kBlockCount, {parity}});
+  }
   if (permit) {
     constexpr size_t kOperationCost = BackgroundScheduler::kOperationCostBytes;
-    permit->set_cost(pages.size() + kOperationCost +
-                     (is_last ? kSuperblockCopyCount * (kBlockSize + kOperationCost) : 0));
+    size_t cost = is_last ? kSuperblockCopyCount * (kBlockSize + kOperationCost) : 0;
+    for (const BlockWrite& write : writes) {
+      cost += write.block_count * kBlockSize + kOperationCost;
+    }
+    permit->set_cost(cost);
   }
-  device_.write_blocks(run.first_block, {pages}, IoClass::kBackground,
-                       [this, is_last, permit = std::move(permit)]() mutable {
-                         if (is_last) {
-                           commit_checkpoint(std::move(permit));
-                           return;
-                         }
-                         permit.reset();
-                         is_writing_ = false;
-                         schedule_step();
-                       });
+  device_.write_scattered_blocks(std::move(writes), IoClass::kBackground,
+                                 [this, is_last, permit = std::move(permit)]() mutable {
+                                   if (is_last) {
+                                     commit_checkpoint(std::move(permit));
+                                     return;
+                                   }
+                                   permit.reset();
+                                   is_writing_ = false;
+                                   schedule_step();
+                                 });
 }
 
 bool Checkpointer::start_checkpoint() {

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/rare_path.h"
 #include "group/types.h"
+#include "store/persistence/xor_bytes.h"
 
 namespace steadydisk {
 namespace {
@@ -34,14 +35,6 @@ size_t count_pieces(size_t payload_size) {
 bool needs_parity(size_t payload_size, size_t inline_block_count, FormatVersion version) {
   return version >= kJournalParityVersion &&
          (inline_block_count > 0 || 2 * count_pieces(payload_size) > kSectorsPerBlock);
-}
-
-// At -O2, GCC vectorizes the loop only if kSize is a multiple of the vector size.
-template <size_t kSize>
-void xor_bytes(std::byte* __restrict destination, const std::byte* __restrict source) {
-  for (size_t offset = 0; offset < kSize; ++offset) {
-    destination[offset] ^= source[offset];
-  }
 }
 
 uint64_t hash_sector(std::span<const std::byte> sector, uint64_t store_id) {

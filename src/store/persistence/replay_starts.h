@@ -1,9 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <limits>
+#include <list>
 #include <optional>
 
+#include "store/persistence/log_parity.h"
 #include "store/versions/store_state.h"
 
 namespace steadydisk {
@@ -24,6 +25,9 @@ struct PassMark {
 // The checkpoints at which a replay may start in the future. One may start at a checkpoint once
 // every replica has a complete image after it: that is when the next pass has finished the replica
 // that was in progress there. A restart therefore reads one pass and one replica.
+//
+// It also keeps the parity of the log from its current start, without reading a released page
+// again: that is the XOR of the running parities at the start and at the end.
 class ReplayStarts {
  public:
   // `mark` is the progress before the checkpoint that starts at `position`.
@@ -31,7 +35,20 @@ class ReplayStarts {
     if (!checkpoints_.empty() && checkpoints_.back().mark == mark) {
       checkpoints_.pop_back();
     }
-    checkpoints_.push_back({position, mark});
+    checkpoints_.push_back({position, mark, end_parity_});
+    if (checkpoints_.size() > kMaxCheckpointCount) {
+      drop_closest_checkpoint();
+    }
+  }
+  // Call it for all pages in log order, each after the add_checkpoint() of its checkpoint.
+  void add_pages(uint64_t position, std::span<const std::byte> pages) {
+    end_parity_.xor_pages(position, pages);
+  }
+  // Of the added pages from the last result of advance_start(), or of all if there was none.
+  LogParity get_parity() const {
+    LogParity parity = end_parity_;
+    parity.xor_pages(0, start_parity_.get_bytes());
+    return parity;
   }
 
   // The latest start that a log ending at `cursor` newly permits.
@@ -45,17 +62,36 @@ class ReplayStarts {
         break;
       }
       position = checkpoints_.front().position;
+      start_parity_ = checkpoints_.front().parity;
     }
     return position;
   }
 
  private:
+  // Bounds the parities to 4 MiB. The dropped starts lengthen the log by less than 1%.
+  static constexpr size_t kMaxCheckpointCount = 256;
+
   struct Checkpoint {
     uint64_t position;
     PassMark mark;
+    LogParity parity;  // Of the added pages before `position`.
   };
 
-  std::deque<Checkpoint> checkpoints_;
+  // Drops the one whose two neighbors are closest to each other.
+  void drop_closest_checkpoint() {
+    const auto get_distance = [](auto checkpoint) {
+      return std::next(checkpoint)->position - std::prev(checkpoint)->position;
+    };
+    auto closest = std::next(checkpoints_.begin());
+    for (auto other = closest; std::next(other) != checkpoints_.end(); ++other) {
+      closest = get_distance(other) < get_distance(closest) ? other : closest;
+    }
+    checkpoints_.erase(closest);
+  }
+
+  std::list<Checkpoint> checkpoints_;
+  LogParity start_parity_;
+  LogParity end_parity_;
 };
 
 }  // namespace steadydisk

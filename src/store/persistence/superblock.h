@@ -68,10 +68,13 @@ struct Superblock {
   // The cluster version. It precedes the fields, so an older release refuses the store.
   FormatVersion format_version = kOldestVersion;
   BlockReference overflow_index;  // See CheckpointSpace.
+  BlockReference overflow_index_copy;
+  BlockReference log_parity;  // The LogParity of the pages from `log_start` to `log_end`.
 
   STEADYDISK_FIELDS(store_id, block_count, write_count, generation, journal_start, log_start,
                     log_end, last_page_hash, pass_cursor)
   STEADYDISK_FIELDS_SINCE(4, overflow_index)
+  STEADYDISK_FIELDS_SINCE(5, overflow_index_copy, log_parity)
 };
 
 Buffer encode_superblock(const Superblock& superblock);
