@@ -7,6 +7,7 @@
 #include "store/persistence/checkpoint_format.h"
 #include "store/persistence/checkpoint_space.h"
 #include "store/persistence/journal_format.h"
+#include "store/persistence/log_parity.h"
 #include "store/persistence/superblock.h"
 #include "wire/frame.h"
 #include "wire/version_2.h"
@@ -72,6 +73,23 @@ inline Examples make_overflow_examples() {
   examples["Superblock"] = format_blocks(encode_superblock(superblock)) + " " + description;
   add_record_example<2, OverflowIndexBlock>(examples);
   return examples;
+}
+
+// The parity of five pages, of which the first and the last share a block.
+inline Examples make_checkpoint_examples() {
+  std::vector<std::byte> payload(5 * kPagePayloadSize);
+  for (size_t offset = 0; offset < payload.size(); ++offset) {
+    payload[offset] = static_cast<std::byte>(offset % 251);
+  }
+  uint64_t page_hash = 1;
+  LogParity parity;
+  parity.xor_pages(6, encode_pages(payload, PassMark{2, 3}, page_hash).get_bytes());
+  Superblock superblock;
+  const Slot first_block = superblock.log_parity.block =
+      LogParity::get_next_first_block(superblock);
+  return {{"log_parity", format_blocks(Buffer::copy_from(parity.get_bytes()))},
+          {"log_parity_blocks",
+           fmt::format("{} {}", first_block, LogParity::get_next_first_block(superblock))}};
 }
 
 // Every alternative of Message, Operation and Change, and the other stored records.

@@ -54,6 +54,10 @@ TEST(GoldenTest, BinaryVersion5) {
   expect_equal_examples(read_golden_file("binary-5.txt"), make_binary_examples<5>());
 }
 
+TEST(GoldenTest, CheckpointVersion5) {
+  expect_equal_examples(read_golden_file("checkpoint-5.txt"), make_checkpoint_examples());
+}
+
 // Each file has the fields that its version has added. The fields of protobuf-2.1.txt need no new
 // version, because a peer of version 2 may ignore them.
 TEST(GoldenTest, Protobuf) {

@@ -130,7 +130,7 @@ class CheckpointDamageFixture : public StoreFixture {
 
  private:
   std::vector<std::byte> encode_state() {
-    constexpr BlockNumber kComparedBlockCount = 2048;
+    constexpr BlockNumber kComparedBlockCount = 4200;
     std::vector<std::byte> bytes;
     Encoder encoder(bytes);
     encoder.encode(store->get_node_metadata());

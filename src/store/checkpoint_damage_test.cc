@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "simio/expected_failure.h"
 #include "store/checkpoint_damage_fixture.h"
 
 namespace steadydisk {
@@ -18,7 +19,7 @@ class CheckpointDamageTest : public CheckpointDamageFixture {
   }
   void write_until(const std::function<bool(const Superblock&)>& is_done) {
     for (uint64_t write_count = 0; !is_done(read_superblock()); ++seed_) {
-      commit_operation(make_write({static_cast<BlockNumber>(seed_ % 600 * 3), 1}, seed_));
+      commit_operation(make_write({static_cast<BlockNumber>(seed_ % 1400 * 3), 1}, seed_));
       if (std::exchange(write_count, read_superblock().write_count) != write_count) {
         record_block_contents();
       }
@@ -121,6 +122,14 @@ TEST_F(CheckpointDamageTest, NoParityIsWrittenBeforeItsVersion) {
   }
 }
 
+TEST_F(CheckpointDamageTest, PageIsRebuiltBeforeTheFinalization) {
+  raise_version(kVersionWithoutParity);
+  save_image();
+  const Result<> result =
+      open_with_damage({{get_page_block(saved_superblock.log_start), Buffer()}});
+  run_expected_failure([&] { EXPECT_TRUE(has_saved_state(result)); });
+}
+
 // The next recovery writes another checkpoint at the positions of the interrupted one, whose pages
 // and parity are thus stale, and chained to the same predecessor.
 TEST_F(CheckpointDamageTest, PowerLossAtEachWriteOfACheckpoint) {
@@ -191,6 +200,7 @@ TEST_F(CheckpointDamageTest, TwoDistantPagesAreRefusedWithoutAWrite) {
   raise_version(kLogParityVersion);
   write_until_log_wraps();
   save_image();
+  ASSERT_GT(saved_superblock.log_end - saved_superblock.log_start, 2 * LogParity::kBlockCount);
   const auto list_page_damage = [&](uint64_t position) {
     const std::vector<Buffer> damage = list_damage(get_page_block(position));
     return std::array{damage[0], damage[2], damage.back()};  // Unreadable, garbled and stale.

@@ -2,7 +2,6 @@
 
 import mmap
 import os
-import struct
 import time
 from pathlib import Path
 
@@ -88,33 +87,6 @@ def test_saved_blocks_survive_a_power_loss_that_garbles_the_last_sector_of_a_rec
 
     with expect_replies():
         assert client.read_range(len(OLD_DATA), 0, RECOVERY_SECONDS) in (OLD_DATA, NEW_DATA)
-
-
-def get_checkpoint_pages(device: FaultDevice) -> range:
-    """Returns the live positions of the checkpoint log. superblock.h has the layout."""
-    return range(*struct.unpack_from("<QQ", device.image, 12 + 5 * 8))
-
-
-@fails_always
-def test_volume_survives_one_bad_checkpoint_page_on_each_of_two_nodes(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    client = start_cluster_with_saved_data(cluster)
-    devices = [cluster.devices["node-0"], cluster.devices["node-1"]]
-
-    def have_checkpoints() -> bool:
-        client.write_range(OLD_DATA * 4)
-        return all(map(get_checkpoint_pages, devices))
-    wait_until(have_checkpoints, "both nodes have written a checkpoint")
-    cluster.kill_processes(*cluster.devices)
-    for device in devices:
-        index = get_checkpoint_pages(device)[-1] % len(device.checkpoint_log)
-        device.image[device.checkpoint_log[index] * BLOCK_BYTES + 100] ^= 1
-    for name in cluster.devices:
-        cluster.start_process(name)
-
-    with expect_replies():
-        assert client.read_range(len(OLD_DATA), 0, RECOVERY_SECONDS) == OLD_DATA
 
 
 def garble_next_journal_block(store_path: Path) -> None:
