@@ -16,7 +16,8 @@ logical sector size before it erases, and so does a node when it opens its devic
 magic. A running node holds `O_EXCL`. The blocks after each superblock are unused, and could hold the
 signature of another format, such as swap or an LVM label. That was rejected without a trial: `lsblk` would
 misname the device, and that format's tools could activate it and write to it. The fix is a prober in libblkid.
+[bug-mkfs-overwrites-store.md](bug-mkfs-overwrites-store.md) has a later fix without one.
 
 ## Test
 
-The `test_format_*` tests of `tests/e2e/test_devices.py`. `test_store_has_a_signature_that_stops_mkfs` is an expected failure.
+The `test_format_*` tests of `tests/e2e/test_devices.py`. `test_store_has_a_signature_that_stops_mkfs` was an expected failure.

@@ -9,6 +9,7 @@
 #include "base/rare_path.h"
 #include "store/device_block_store.h"
 #include "store/persistence/checkpoint_replay.h"
+#include "store/persistence/device_signature.h"
 #include "store/persistence/foreign_write_check.h"
 #include "store/persistence/inline_replay.h"
 #include "store/persistence/journal_loader.h"
@@ -247,7 +248,7 @@ class Recovery {
   // A power loss can garble only the page that was damaged already.
   void write_rebuilt_pages() {
     if (rebuilt_pages_.empty()) {
-      write_inline_data();
+      write_device_signature(core_->device, [this] { write_inline_data(); });
       return;
     }
     const auto page = rebuilt_pages_.extract(rebuilt_pages_.begin());

@@ -4,6 +4,7 @@ import fcntl
 import os
 import subprocess
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -69,11 +70,30 @@ def test_format_identifies_a_store_by_either_superblock(
                    "holds a steadydisk store (store_id=", "--erase")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="libblkid does not know a store's signature")
 def test_store_has_a_signature_that_stops_mkfs(block_device: str) -> None:
     run_steadydisk("format", block_device)
     assert run_program("blkid", "--probe", block_device, check=False).stdout != ""
+    result = run_program("mkfs.btrfs", block_device, check=False)
+    assert result.returncode == 1 and "existing filesystem" in result.stderr
+
+
+def test_node_adds_a_missing_signature(block_device: str, tmp_path: Path) -> None:
+    def read_label() -> str:
+        return run_program("blkid", "--probe", "--match-tag", "LABEL", "--output", "value",
+                           block_device, check=False).stdout.strip()
+
+    run_steadydisk("format", block_device)
+    run_program("dd", "if=/dev/zero", f"of={block_device}", "bs=4096", "seek=8", "count=2",
+                "conv=fsync")
+    assert read_label() == ""
+    socket_path = tmp_path / "s"
+    with subprocess.Popen([BINARY, "node", "--device", block_device, "--listen",
+                           f"unix:{socket_path}", "--managers", f"unix:{tmp_path}/m"]) as node:
+        try:
+            wait_until(socket_path.exists, "the node listens")
+        finally:
+            node.kill()
+    assert read_label() == "steadydisk"
 
 
 @pytest.mark.parametrize("block_device", [8192], indirect=True)
