@@ -28,6 +28,8 @@ void print_report_as_json(const SalvageReport& report) {
     json["inexact_groups"].push_back(
         {{"group_id", group.group_id},
          {"first_offset", group.first_offset},
+         {"end_offset", group.end_offset},
+         {"unit_offsets", group.unit_offsets},
          {"size_bytes", group.size_bytes},
          {"source_node", group.source_node.empty() ? Json() : Json(group.source_node)},
          {"silent_nodes", group.silent_nodes},
@@ -51,6 +53,15 @@ std::string describe_cause(const SalvageReport::InexactGroup& group) {
   return fmt::format("{}", fmt::join(causes, ", and "));
 }
 
+// The rule of VolumeLayout::locate_block().
+std::string describe_units(const SalvageReport::InexactGroup& group, uint32_t stripe_size_bytes) {
+  const std::string rotation =
+      stripe_size_bytes < kExtentSize ? fmt::format(" + N / {}", kExtentSize) : "";
+  return fmt::format("each byte N from {} to {} with (N / {}{}) % {} = {}", group.first_offset,
+                     group.end_offset - 1, stripe_size_bytes, rotation, kGroupsPerStripe,
+                     group.first_offset / stripe_size_bytes % kGroupsPerStripe);
+}
+
 void print_report(const SalvageReport& report) {
   if (report.is_exact()) {
     fmt::print("The image has every acknowledged write.\n");
@@ -59,9 +70,8 @@ void print_report(const SalvageReport& report) {
     fmt::print("The image is not exact: {}.\n", report.inexact_cause);
   }
   for (const SalvageReport::InexactGroup& group : report.inexact_groups) {
-    fmt::print("Group {} ({}, one in eight units of {} from offset {}): {}, so {}.\n",
-               group.group_id, format_size(group.size_bytes), format_size(report.stripe_size_bytes),
-               group.first_offset, describe_cause(group),
+    fmt::print("Group {} ({}, {}): {}, so {}.\n", group.group_id, format_size(group.size_bytes),
+               describe_units(group, report.stripe_size_bytes), describe_cause(group),
                group.source_node.empty()
                    ? "its data is missing"
                    : fmt::format("writes that {} does not hold are missing", group.source_node));

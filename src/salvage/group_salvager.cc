@@ -1,6 +1,7 @@
 #include "salvage/group_salvager.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace steadydisk {
 namespace {
@@ -80,6 +81,26 @@ Result<IntervalSet> GroupSalvager::salvage_extent(BlockRange extent, GroupSalvag
   return uncertain;
 }
 
+std::optional<GroupSalvager::Source> GroupSalvager::drop_failed_source() {
+  const auto failed = std::ranges::find(sources_, std::exchange(failed_member_id_, 0),
+                                        [](const Source& source) { return source.member.id; });
+  if (failed == sources_.end() || sources_.size() == 1) {
+    return std::nullopt;
+  }
+  const Source source = *failed;
+  sources_.erase(failed);
+  return source;
+}
+
+Result<std::vector<std::optional<ReadReply>>> GroupSalvager::read_ranges(
+    Member member, Kind kind, std::span<const BlockRange> ranges) {
+  auto replies = reader_.read_ranges(group_id_, member, kind, ranges, snapshot_epoch_);
+  if (!replies) {
+    failed_member_id_ = member.id;
+  }
+  return replies;
+}
+
 Result<IntervalSet> GroupSalvager::salvage_snapshot_blocks(BlockRange extent,
                                                            const IntervalSet& blocks,
                                                            const IntervalSet& filled, Sink sink) {
@@ -120,8 +141,9 @@ Result<IntervalSet> GroupSalvager::transfer_blocks(Member member, const Interval
 
 Result<std::optional<ReadReply>> GroupSalvager::query_blocks(Member member, Kind kind,
                                                              BlockRange extent) {
-  return reader_.read_ranges(group_id_, member, kind, std::array{extent}, snapshot_epoch_)
-      .map([](const auto& replies) { return replies.front(); });
+  return read_ranges(member, kind, std::array{extent}).map([](const auto& replies) {
+    return replies.front();
+  });
 }
 
 Result<IntervalSet> GroupSalvager::copy_blocks(Member member, const IntervalSet& blocks,
@@ -132,9 +154,8 @@ Result<IntervalSet> GroupSalvager::copy_blocks(Member member, const IntervalSet&
   for (size_t first = 0; first < ranges.size(); first += kBatchSize) {
     const auto batch =
         std::span(ranges).subspan(first, std::min(kBatchSize, ranges.size() - first));
-    const auto replies = reader_.read_ranges(
-        group_id_, member, snapshot_epoch_ != 0 ? Kind::kData : Kind::kSalvageData, batch,
-        snapshot_epoch_);
+    const auto replies =
+        read_ranges(member, snapshot_epoch_ != 0 ? Kind::kData : Kind::kSalvageData, batch);
     if (!replies) {
       return tl::unexpected(replies.error());
     }

@@ -33,7 +33,13 @@ class GroupSalvager {
   // supplies the blocks that a clone has yet to copy.
   Result<IntervalSet> salvage_extent(BlockRange extent, GroupSalvager& origin, Sink sink);
 
+  // After a failure of salvage_extent(), removes and returns the source whose read has failed, if
+  // any. The only source stays: a repeated salvage is better than an image without its data.
+  std::optional<Source> drop_failed_source();
+
  private:
+  Result<std::vector<std::optional<ReadReply>>> read_ranges(Member member, ReadRequest::Kind kind,
+                                                            std::span<const BlockRange> ranges);
   // Passes the snapshot's `blocks`, which lie in `extent`, to `sink`. Returns those that it has
   // found.
   Result<IntervalSet> salvage_snapshot_blocks(BlockRange extent, const IntervalSet& blocks,
@@ -53,6 +59,7 @@ class GroupSalvager {
   GroupId group_id_;
   SnapshotEpoch snapshot_epoch_;
   std::vector<Source> sources_;
+  MemberId failed_member_id_ = 0;
 };
 
 }  // namespace steadydisk

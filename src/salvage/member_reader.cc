@@ -33,8 +33,9 @@ Result<std::vector<std::optional<ReadReply>>> MemberReader::read_ranges(
   }
   exchange_.close();
   if (!failure_.empty()) {
-    return make_error(ErrorCode::kUnavailable, "cannot read member_id={} of group_id={}: {}",
-                      member.id, group_id, failure_);
+    return make_error(ErrorCode::kUnavailable,
+                      "cannot read member_id={} of group_id={} on node_id={}: {}", member.id,
+                      group_id, member.node_id, failure_);
   }
   return std::move(replies_);
 }

@@ -17,6 +17,9 @@ struct SalvageReport {
   struct InexactGroup {
     uint64_t group_id = 0;
     uint64_t first_offset = 0;  // Of its first stripe unit.
+    uint64_t end_offset = 0;    // Of its last one.
+    // Of the units of its first extent. They repeat every kExtentRowSize.
+    std::vector<uint64_t> unit_offsets;
     uint64_t size_bytes = 0;
     std::string source_node;  // Empty if no member answered.
     std::vector<std::string> silent_nodes;

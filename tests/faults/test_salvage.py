@@ -1,14 +1,20 @@
 """`volume salvage` after the loss of two or three copies."""
 
+import os
 import random
+import re
 import signal
+import time
 
 import nbd
 import pytest
 
 from faults.injector import corrupt_data_blocks, pause_processes
 from faults.history import BLOCK_SIZE, encode_block
+from known_issues.steps import create_disk, get_node, wait_until_down, wait_until_stored
 from support.cluster import MIB, assert_failure, run_program, wait_until
+from support.process_cluster import ProcessCluster
+from support.spares import list_groups, wait_for_spares
 
 # Not a whole number of blocks, and with a second extent in the first group.
 VOLUME_BYTES = 33 * MIB + 512
@@ -171,3 +177,90 @@ def test_no_copy_is_reported_and_no_file_is_overwritten(filled_cluster):
     result = cluster.run_command("volume", "salvage", "disk", "--output", cluster.config_path,
                                  check=False)
     assert_failure(result, "File exists")
+
+    text = cluster.run_command("volume", "salvage", "disk", "--output", cluster.directory / "text",
+                               "--allow-inexact").stdout
+    rules = re.findall(r"from (\d+) to (\d+) with \(N / 65536 \+ N / 4194304\) % 8 = (\d)", text)
+    assert len(rules) == 8
+    for (first, last, residue), group in zip(rules, report["inexact_groups"]):
+        assert [offset for offset in range(int(first), int(last) + 1, 65536)
+                if (offset // 65536 + offset // (4 * MIB)) % 8 == int(residue)] == [
+            start + offset for start in (0, 32 * MIB) for offset in group["unit_offsets"]
+            if start + offset < min(group["end_offset"], VOLUME_BYTES)]
+
+
+def test_salvage_avoids_a_hung_device(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=0)
+    for index in range(3):
+        cluster.add_node(has_fault_device=index == 0)
+    cluster.wait_until_joined()
+    create_disk(cluster, 32 * MIB, contents := os.urandom(4 * MIB))
+    cluster.wait_until_healthy()
+    time.sleep(3)  # Every copy stores the writes.
+    device = cluster.devices["node-0"]
+    for operation in ("read", "write", "flush"):
+        device.add_rule("hang", operation, device.all_blocks)
+    wait_until(lambda: get_node(cluster, "node-0")["fault"] == "device", "node-0 has a fault")
+    cluster.kill_processes("node-1")
+    wait_until_down(cluster, "node-1")
+    path = cluster.directory / "salvaged.raw"
+    result = cluster.run_command("volume", "salvage", "disk", "--output", path, "--allow-inexact",
+                                 check=False)
+
+    assert path.exists(), result.stderr
+    assert path.read_bytes().startswith(contents)
+
+
+def test_salvage_reports_a_hung_device_with_the_newest_log(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=0)
+    for index in range(3):
+        cluster.add_node(has_fault_device=index == 0)
+    cluster.wait_until_joined()
+    client = create_disk(cluster, BLOCK_SIZE, b"o" * BLOCK_SIZE)
+    wait_until_stored(cluster, BLOCK_SIZE)
+    cluster.wait_until_healthy()
+    cluster.kill_processes("node-2")
+    client.write_range(b"n" * BLOCK_SIZE)
+    time.sleep(1)  # The write leaves the log's tail, which is in memory.
+    cluster.kill_processes("node-1", "gateway-0")
+    wait_until_down(cluster, "node-1", "node-2")
+    device = cluster.devices["node-0"]
+    device.add_rule("hang", "read", device.slots)
+    result = cluster.run_command("volume", "salvage", "disk", "--output",
+                                 cluster.directory / "only.raw", "--allow-inexact", check=False)
+    assert_failure(result, "does not answer")  # The only source is not dropped.
+
+    cluster.start_process("node-2")
+    wait_until(lambda: cluster.get_node_state("node-2") == "up", "node-2 is up")
+    report, image = salvage_disk(cluster)
+    assert not report["is_exact"] or image == b"n" * BLOCK_SIZE
+
+
+def test_salvage_report_locates_every_stale_unit(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=12)
+    client = create_disk(cluster, 32 * MIB, b"o" * 8 * MIB)
+    stale_name = list_groups(cluster, "disk")[0]["nodes"][2]
+    cluster.wait_until_healthy()
+    group = wait_for_spares(cluster, "disk")[0]
+    cluster.kill_processes("manager-0", stale_name)  # Without a manager, no node replaces it.
+    client.write_range(b"n" * 8 * MIB)
+    cluster.kill_processes("gateway-0", *group["nodes"], group["spare"])
+    for name in (stale_name, "manager-0"):
+        cluster.start_process(name)
+    cluster.wait_until_joined()
+    path = cluster.directory / "salvaged.raw"
+    report = cluster.query_json("volume", "salvage", "disk", "--output", path, "--allow-inexact")
+
+    image, unit_bytes = path.read_bytes(), report["stripe_size_bytes"]
+    unit_offsets = [offset for entry in report["inexact_groups"]
+                    for offset in entry["unit_offsets"]]
+    assert len(unit_offsets) * unit_bytes == sum(
+        entry["size_bytes"] for entry in report["inexact_groups"])
+    offsets = [offset for offset in range(0, 8 * MIB, unit_bytes)
+               if image[offset] != ord("n") and offset not in unit_offsets
+               and not any(0 <= offset - entry["offset"] < entry["size_bytes"]
+                           for entry in report["damaged_ranges"])]
+    assert not offsets, f"the report omits the stale units at {offsets=}"

@@ -10,7 +10,7 @@ from known_issues.expectations import (
 from known_issues.network_faults import (
     FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
 from known_issues.steps import (
-    OLD_BLOCK, add_relayed_gateway, create_disk, find_manager, get_highest_usage, get_node,
+    OLD_BLOCK, add_relayed_gateway, create_disk, find_manager, get_highest_usage,
     restart_manager, run_with_timeout, start_program, wait_until_down)
 from support.api import ApiClient
 from support.cluster import BINARY, MIB, wait_until
@@ -81,30 +81,6 @@ def test_clone_leaves_a_node_that_cannot_open_connections(isolated_cluster: Proc
     cluster.run_command("volume", "create", "clone", "--from", "disk@base")
 
     expect_success(run_with_timeout(cluster, "volume", "wait", "clone", timeout_seconds=20))
-
-
-@fails_sometimes
-def test_salvage_avoids_a_hung_device(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=0)
-    for index in range(3):
-        cluster.add_node(has_fault_device=index == 0)
-    cluster.wait_until_joined()
-    create_disk(cluster, 32 * MIB, contents := os.urandom(4 * MIB))
-    cluster.wait_until_healthy()
-    time.sleep(3)  # Every copy stores the writes.
-    device = cluster.devices["node-0"]
-    for operation in ("read", "write", "flush"):
-        device.add_rule("hang", operation, device.all_blocks)
-    wait_until(lambda: get_node(cluster, "node-0")["fault"] == "device", "node-0 has a fault")
-    cluster.kill_processes("node-1")
-    wait_until_down(cluster, "node-1")
-    path = cluster.directory / "salvaged.raw"
-    result = cluster.run_command("volume", "salvage", "disk", "--output", path, "--allow-inexact",
-                                 check=False)
-
-    expect_true(path.exists(), result.stderr)
-    assert path.read_bytes().startswith(contents)
 
 
 @fails_always
