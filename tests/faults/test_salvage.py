@@ -227,7 +227,8 @@ def test_salvage_reports_a_hung_device_with_the_newest_log(process_cluster: Proc
     cluster.kill_processes("node-1", "gateway-0")
     wait_until_down(cluster, "node-1", "node-2")
     device = cluster.devices["node-0"]
-    device.add_rule("hang", "read", device.slots)
+    for operation in ("read", "write"):  # Without an election, node-2 cannot catch up.
+        device.add_rule("hang", operation, device.all_blocks)
     result = cluster.run_command("volume", "salvage", "disk", "--output",
                                  cluster.directory / "only.raw", "--allow-inexact", check=False)
     assert_failure(result, "does not answer")  # The only source is not dropped.
@@ -235,7 +236,9 @@ def test_salvage_reports_a_hung_device_with_the_newest_log(process_cluster: Proc
     cluster.start_process("node-2")
     wait_until(lambda: cluster.get_node_state("node-2") == "up", "node-2 is up")
     report, image = salvage_disk(cluster)
-    assert not report["is_exact"] or image == b"n" * BLOCK_SIZE
+    assert image == b"o" * BLOCK_SIZE
+    assert [(group["source_node"], sorted(group["silent_nodes"]))
+            for group in report["inexact_groups"]] == [("node-2", ["node-0", "node-1"])]
 
 
 def test_salvage_report_locates_every_stale_unit(process_cluster: ProcessCluster) -> None:
