@@ -76,8 +76,12 @@ void SimulatedDisk::set_hanging(bool is_hanging) {
   }
 }
 
-void SimulatedDisk::lose_power() {
+void SimulatedDisk::lose_power(PowerLossDamage max_damage) {
   abandon_operations(nullptr);
+  Random& block_random = world_.get_random("interrupted_block");
+  const bool damages_blocks = max_damage == PowerLossDamage::kBlock && block_random.draw_chance(0.5);
+  const std::set<uint64_t> damaged_blocks =
+      damages_blocks ? draw_interrupted_blocks(block_random) : std::set<uint64_t>();
   Random& random = world_.get_random("simulated_disk");
   // The extremes reach the states in which nothing, everything or only whole blocks survive.
   const double keep_probability = std::array{0.0, 0.5, 0.5, 0.9, 1.0}[random.draw_below(5)];
@@ -86,7 +90,7 @@ void SimulatedDisk::lose_power() {
   uint64_t garbled_offset =
       kSectorSize * world_.get_random("garbled_sector")
                         .draw_below(1 + 2 * volatile_history_.size() * (kBlockBytes / kSectorSize));
-  for (const auto& [block_index, history] : std::exchange(volatile_history_, {})) {
+  for (const auto& [block_index, history] : volatile_history_) {
     const Buffer block = Buffer::copy_from(get_block_bytes(get_block(block_index), block_index));
     for (size_t offset = 0; offset < kBlockBytes; offset += unit_size) {
       if (!random.draw_chance(keep_probability)) {
@@ -95,14 +99,48 @@ void SimulatedDisk::lose_power() {
                     &get_block_bytes(history[index].contents, block_index)[offset], unit_size);
       }
     }
-    // Only an operator can repeat a format whose first superblock is garbled.
-    const bool is_formatting = block_index == 0 && history.front().contents.empty();
-    if (garbled_offset < kBlockBytes && !is_formatting) {
+    if (garbled_offset < kBlockBytes && !damages_blocks && !is_first_format_write(block_index)) {
       std::memset(block.data() + garbled_offset, 0xa5, kSectorSize);
     }
     garbled_offset -= kBlockBytes;
     set_block(block_index, block.get_bytes());
-    on_block_durable_(block.get_bytes());
+    if (damaged_blocks.contains(block_index)) {
+      count_rare_path<"device.block_interrupted">();
+      damage_block(block_index, kBlockDamages[block_random.draw_below(kBlockDamages.size())]);
+    } else {
+      on_block_durable_(block.get_bytes());
+    }
+  }
+  volatile_history_.clear();
+}
+
+std::set<uint64_t> SimulatedDisk::draw_interrupted_blocks(Random& random) const {
+  std::map<uint64_t, std::vector<uint64_t>> blocks_by_write_number;
+  for (const auto& [block_index, history] : volatile_history_) {
+    if (!is_first_format_write(block_index)) {
+      blocks_by_write_number[history.back().write_number].push_back(block_index);
+    }
+  }
+  std::set<uint64_t> blocks;
+  for (const auto& [write_number, write_blocks] : blocks_by_write_number) {
+    if (random.draw_chance(0.75)) {
+      blocks.insert(write_blocks[random.draw_below(write_blocks.size())]);
+    }
+  }
+  return blocks;
+}
+
+// Only an operator can repeat a format whose first superblock is damaged.
+bool SimulatedDisk::is_first_format_write(uint64_t block_index) const {
+  return block_index == 0 && volatile_history_.at(0).front().contents.empty();
+}
+
+void SimulatedDisk::damage_block(uint64_t block_index, BlockDamage damage) {
+  std::array<std::byte, kBlockBytes> bytes{};
+  bytes.fill(damage == BlockDamage::kZeroed ? std::byte{0} : std::byte{0xa5});
+  set_block(block_index, bytes);
+  if (damage == BlockDamage::kUnreadable) {
+    unreadable_blocks_.insert(block_index);
   }
 }
 
@@ -125,6 +163,7 @@ Buffer SimulatedDisk::get_durable_block(uint64_t block_index) const {
 
 void SimulatedDisk::restore_image(Image image) {
   image_ = std::move(image);
+  unreadable_blocks_.clear();
   volatile_history_.clear();
 }
 
@@ -213,7 +252,10 @@ Result<> SimulatedDisk::execute_read(const Operation& operation) {
   const Buffer& destination = operation.transfer.buffers.front();
   ++statistics_.read_count;
   statistics_.read_bytes += destination.size();
-  if (draw_fault(options_.read_error_probability)) {
+  const auto unreadable = unreadable_blocks_.lower_bound(operation.transfer.offset / kBlockBytes);
+  if (draw_fault(options_.read_error_probability) ||
+      (unreadable != unreadable_blocks_.end() &&
+       *unreadable * kBlockBytes < operation.transfer.offset + destination.size())) {
     return make_error(ErrorCode::kIoError, "simulated read error at offset={}",
                       operation.transfer.offset);
   }
@@ -295,6 +337,7 @@ void SimulatedDisk::store_buffers(uint64_t offset, const BufferList& buffers, bo
         volatile_history_[block_index].push_back({write_number_, get_block(block_index)});
       }
       set_block(block_index, buffer.get_bytes().subspan(position, kBlockBytes));
+      unreadable_blocks_.erase(block_index);
     }
   }
 }

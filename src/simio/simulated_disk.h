@@ -2,8 +2,10 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "io/device_transfer.h"
@@ -19,6 +21,12 @@ class SimulatedDisk {
 
   // The blocks that differ from a new data file, by index. A copy shares the immutable buffers.
   using Image = absl::btree_map<uint64_t, Buffer>;
+
+  enum class BlockDamage : uint8_t { kGarbled, kZeroed, kUnreadable };
+  static constexpr std::array kBlockDamages{BlockDamage::kGarbled, BlockDamage::kZeroed,
+                                            BlockDamage::kUnreadable};
+  // The largest unit of an unfinished write that a power loss can destroy.
+  enum class PowerLossDamage : uint8_t { kSector, kBlock };
 
   // Each probability applies to one operation. Changes take effect at once.
   struct Options {
@@ -58,8 +66,11 @@ class SimulatedDisk {
   void set_hanging(bool is_hanging);
   bool is_hanging() const { return is_hanging_; }
   // Each sector that is not durable keeps one of the values it has had since it last was.
-  // One of them may be garbled instead. Operations in flight never complete.
-  void lose_power();
+  // One of them may be garbled instead. With kBlock, half of the power losses rather damage up to
+  // one block of each write that is not durable. Operations in flight never complete.
+  void lose_power(PowerLossDamage max_damage = PowerLossDamage::kSector);
+  // An unreadable block fails each read that includes it, until a write or restore_image().
+  void damage_block(uint64_t block_index, BlockDamage damage);
   // Flips one random bit in the block that contains `offset`.
   void corrupt_block(uint64_t offset);
 
@@ -96,6 +107,9 @@ class SimulatedDisk {
   void schedule_operation(uint64_t id);
   void complete_operation(uint64_t id);
   void abandon_operations(const OpenDevice* device);
+  // At most one block of each write that is not durable.
+  std::set<uint64_t> draw_interrupted_blocks(Random& random) const;
+  bool is_first_format_write(uint64_t block_index) const;
   // Executes a prefix of `operation`, possibly an empty one. Returns what the kernel would.
   int64_t interrupt_operation(const Operation& operation);
   Result<> execute_operation(const Operation& operation);
@@ -116,6 +130,7 @@ class SimulatedDisk {
   Duration idle_time_{};  // The elapsed time at which the FIFO queue becomes empty.
   Image image_;
   std::map<uint64_t, std::vector<OverwrittenBlock>> volatile_history_;
+  std::set<uint64_t> unreadable_blocks_;
   uint64_t write_number_ = 0;
   std::map<uint64_t, Operation> operations_;
   uint64_t next_operation_id_ = 0;

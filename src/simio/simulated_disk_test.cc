@@ -57,6 +57,22 @@ TEST(SimulatedDiskTest, PowerLossKeepsDropsTearsOrGarblesAVolatileWrite) {
             (std::set<std::set<int>>{{1}, {2}, {1, 2}, {1, 0xa5}, {2, 0xa5}, {1, 2, 0xa5}}));
 }
 
+TEST(SimulatedDiskTest, PowerLossCanGarbleOrZeroAVolatileBlockOrMakeItUnreadable) {
+  std::set<std::set<int>> outcomes;
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    DiskFixture fixture(seed);
+    ASSERT_TRUE(fixture.write_block(1, Durability::kDurable));
+    ASSERT_TRUE(fixture.write_block(2, Durability::kVolatile));
+    fixture.disk.lose_power(SimulatedDisk::PowerLossDamage::kBlock);
+    fixture.device->read(0, Buffer::allocate(Device::kDeviceBlockSize), fixture.record_result());
+    outcomes.insert(fixture.wait_for_success() ? fixture.read_distinct_bytes() : std::set<int>());
+    ASSERT_TRUE(fixture.write_block(3, Durability::kDurable));
+    ASSERT_EQ(fixture.read_distinct_bytes(), std::set{3});
+  }
+  EXPECT_TRUE(outcomes.contains({0xa5}) && outcomes.contains({0}) &&
+              outcomes.contains(std::set<int>()));
+}
+
 TEST(SimulatedDiskTest, FlushMakesCompletedWritesDurable) {
   DiskFixture fixture;
   ASSERT_TRUE(fixture.write_block(2, Durability::kVolatile));

@@ -10,6 +10,7 @@
 #include "simio/simulated_disk.h"
 #include "store/block_store.h"
 #include "store/persistence/superblock.h"
+#include "store/test_power_loss.h"
 
 namespace steadydisk {
 
@@ -62,7 +63,7 @@ class StoreTestHarness {
   void crash_store(bool is_power_loss = true) {
     process.crash();
     if (is_power_loss) {
-      disk.lose_power();
+      cut_store_power(disk);
     }
     opening_.reset();
     store.reset();

@@ -4,7 +4,7 @@ import random
 import signal
 import time
 from pathlib import Path
-from typing import Collection
+from typing import Collection, Optional
 
 from support.cluster import run_program
 from support.fault_device_cluster import FaultDeviceCluster
@@ -22,7 +22,7 @@ def erase_cached_keys(gateway_pid: int) -> None:
 
 
 def cut_power(cluster: FaultDeviceCluster | ProcessCluster, names: Collection[str],
-              generator: random.Random, garbles_sectors: bool = False) -> int:
+              generator: random.Random, damage_unit: Optional[str] = None) -> int:
     """Kills `names`, which include every node, and returns the number of unflushed blocks.
 
     The devices hang first, in random order, so that each has commands in flight. Half of the time
@@ -41,6 +41,6 @@ def cut_power(cluster: FaultDeviceCluster | ProcessCluster, names: Collection[st
     cluster.kill_processes(*names)
     unflushed_block_count = 0
     for device in devices:
-        unflushed_block_count += device.tear_unflushed_writes(generator.random(), garbles_sectors)
+        unflushed_block_count += device.tear_unflushed_writes(generator.random(), damage_unit)
         device.clear_rules()
     return unflushed_block_count

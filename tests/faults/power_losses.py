@@ -24,11 +24,11 @@ from support.process_cluster import ProcessCluster
 
 class PowerLossInjector:
     def __init__(self, cluster: ProcessCluster, recorder: Recorder, seed: int,
-                 garbles_sectors: bool) -> None:
+                 damage_unit: Optional[str]) -> None:
         self.cluster = cluster
         self.recorder = recorder
         self.random = random.Random(seed)
-        self.garbles_sectors = garbles_sectors
+        self.damage_unit = damage_unit
         self.unflushed_block_count = 0
         self.inline_record_count = 0  # In the journals from which the nodes have recovered.
 
@@ -46,7 +46,7 @@ class PowerLossInjector:
         time.sleep(self.random.uniform(0, 2))
         self.recorder.record_note(f"power loss: {host_fate=} {missing_node=}")
         self.unflushed_block_count += cut_power(
-            self.cluster, list(self.cluster.processes), self.random, self.garbles_sectors)
+            self.cluster, list(self.cluster.processes), self.random, self.damage_unit)
         self.inline_record_count += sum(
             count_inline_records(device.image) for device in self.cluster.devices.values())
         self.start_processes(missing_node)
@@ -71,8 +71,10 @@ def parse_options(arguments: Sequence[object]) -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--capacity-mib", type=int, default=384)
     parser.add_argument("--encrypt", action="store_true")
-    parser.add_argument("--garble", action="store_true",
+    parser.add_argument("--garble", dest="damage_unit", action="store_const", const="sector",
                         help="a power loss also destroys one sector of each unflushed write")
+    parser.add_argument("--damage-blocks", dest="damage_unit", action="store_const", const="block",
+                        help="it garbles or zeroes 4 KiB of each, or makes them unreadable")
     parser.add_argument("--upgrade", action="store_true",
                         help="in the first half, each daemon restarts with this or the previous "
                              "release at random; then the upgrade is finalized")
@@ -91,7 +93,7 @@ def run_power_losses(cluster: ProcessCluster, options: argparse.Namespace) -> bo
     for device in cluster.devices.values():
         device.set_delay(0.0002)  # A store inlines no data on a device that takes under 100 us.
     recorder = make_recorder(cluster, options.history, options.seed, options.workload)
-    injector = PowerLossInjector(cluster, recorder, options.seed, options.garble)
+    injector = PowerLossInjector(cluster, recorder, options.seed, options.damage_unit)
     with recorder.record_load():
         for index in range(options.count):
             binaries = (BINARY, OLD_BINARY) if index < mixed_count else (BINARY,)

@@ -7,7 +7,7 @@ import os
 import subprocess
 import sys
 from pathlib import Path
-from typing import Any
+from typing import Any, Optional
 
 import pytest
 
@@ -46,6 +46,7 @@ class FaultDevice:
 
     def erase_store(self) -> None:
         run_steadydisk("format", "--erase", self.image_path)
+        self.call_server("clear_unreadable_blocks")
 
     def call_server(self, method: str, *arguments: object) -> Any:
         print(json.dumps([method, *arguments]), file=self.server.stdin, flush=True)
@@ -77,9 +78,10 @@ class FaultDevice:
         """Reverts `blocks` to their durable contents, and returns how many were unflushed."""
         return int(self.call_server("discard_unflushed_writes", blocks.start, blocks.stop))
 
-    def tear_unflushed_writes(self, seed: float, garbles_sectors: bool = False) -> int:
+    def tear_unflushed_writes(self, seed: float, damage_unit: Optional[str] = None) -> int:
         """Reverts random unflushed sectors, and returns how many blocks were unflushed.
 
-        With `garbles_sectors`, one sector of each unflushed write gets random contents.
+        With `damage_unit` "sector", 512 bytes of each unflushed write get random contents. With
+        "block", one block of each is garbled, zeroed or unreadable.
         """
-        return int(self.call_server("tear_unflushed_writes", seed, garbles_sectors))
+        return int(self.call_server("tear_unflushed_writes", seed, damage_unit))

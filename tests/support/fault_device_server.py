@@ -21,6 +21,7 @@ from typing import Optional
 BLOCK_BYTES = 4096
 SECTOR_BYTES = 512
 MAX_WRITE_BYTES = 1 << 20
+BLOCK_DAMAGES = ("garbled", "zeroed", "unreadable")
 # From <linux/fuse.h> and <sys/mount.h>.
 FORGET, GETATTR, OPEN, READ, WRITE, STATFS, RELEASE, FSYNC, FLUSH, INIT, INTERRUPT = (
     2, 3, 14, 15, 16, 17, 18, 20, 25, 26, 36)
@@ -70,6 +71,7 @@ class FaultServer:
         self.rules: list[Rule] = []
         self.requests: list[Request] = []
         self.dirty_blocks: dict[int, DirtyBlock] = {}
+        self.unreadable_blocks: set[int] = set()  # Each fails reads until it is written.
         self.match_count = 0
         self.delay_seconds = 0.0
         self.is_powered = True
@@ -82,6 +84,9 @@ class FaultServer:
         self.rules.clear()
         for request in self.requests:
             request.actions.discard("hang")
+
+    def clear_unreadable_blocks(self) -> None:
+        self.unreadable_blocks.clear()
 
     def get_match_count(self) -> int:
         return self.match_count
@@ -103,7 +108,7 @@ class FaultServer:
                 self.dirty_blocks.pop(block).durable_contents)
         return len(blocks)
 
-    def tear_unflushed_writes(self, seed: float, garbles_sectors: bool) -> int:
+    def tear_unflushed_writes(self, seed: float, damage_unit: Optional[str]) -> int:
         generator = random.Random(seed)
         loss_probability = generator.choice((0, 0.01, 0.1, 0.5, 1))
         unit_bytes = generator.choice((SECTOR_BYTES, BLOCK_BYTES))
@@ -113,13 +118,22 @@ class FaultServer:
                 if generator.random() < loss_probability:
                     self.image.seek(block * BLOCK_BYTES + start)
                     self.image.write(state.durable_contents[start:start + unit_bytes])
-        if garbles_sectors:
+        if damage_unit:
             blocks = generator.sample(list(dirty_blocks), len(dirty_blocks))
             for block in {dirty_blocks[block].write_id: block for block in blocks}.values():
-                self.image.seek(
-                    block * BLOCK_BYTES + generator.randrange(0, BLOCK_BYTES, SECTOR_BYTES))
-                self.image.write(generator.randbytes(SECTOR_BYTES))
+                if damage_unit == "block":
+                    self.damage_block(block, generator.choice(BLOCK_DAMAGES))
+                else:
+                    self.image.seek(
+                        block * BLOCK_BYTES + generator.randrange(0, BLOCK_BYTES, SECTOR_BYTES))
+                    self.image.write(generator.randbytes(SECTOR_BYTES))
         return len(dirty_blocks)
+
+    def damage_block(self, block: int, damage: str) -> None:
+        self.image[block * BLOCK_BYTES:(block + 1) * BLOCK_BYTES] = (
+            bytes(BLOCK_BYTES) if damage == "zeroed" else random.Random(block).randbytes(BLOCK_BYTES))
+        if damage == "unreadable":
+            self.unreadable_blocks.add(block)
 
     def send_reply(self, request_id: int, payload: bytes = b"", error_number: int = 0) -> None:
         with contextlib.suppress(FileNotFoundError):  # The kernel has abandoned the request.
@@ -162,7 +176,10 @@ class FaultServer:
                 rule.remaining_count -= 1
                 self.match_count += 1
                 request.actions.add(rule.action)
+        if request.operation == "read" and not self.unreadable_blocks.isdisjoint(blocks):
+            request.actions.add("error")
         if request.operation == "write" and "drop" not in request.actions:
+            self.unreadable_blocks.difference_update(blocks)
             for block in blocks:
                 contents = (self.dirty_blocks[block].durable_contents if block in self.dirty_blocks
                             else self.image[block * BLOCK_BYTES:(block + 1) * BLOCK_BYTES])

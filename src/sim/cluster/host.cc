@@ -8,6 +8,7 @@
 #include "frontend/nbd/ledger/ledger_service.h"
 #include "sched/paced_scheduler.h"
 #include "simio/read_error_device.h"
+#include "store/test_power_loss.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -131,7 +132,7 @@ void NodeHost::destroy_daemon(CrashKind kind) {
   scheduler_.reset();
   device_.reset();
   if (kind == CrashKind::kPowerLoss) {
-    disk_.lose_power();
+    cut_store_power(disk_);
   }
 }
 

@@ -48,6 +48,8 @@ struct JournalRecord {
 inline constexpr size_t kMaxInlineBlockCount = 128;
 // A record of an older version has further copies of its payload instead of parity.
 inline constexpr FormatVersion kJournalParityVersion = 4;
+// From this version on, a record survives the loss of any one of its blocks.
+inline constexpr FormatVersion kJournalBlockParityVersion = 5;
 
 uint64_t count_journal_blocks(size_t payload_size, size_t inline_block_count,
                               FormatVersion version);
