@@ -49,7 +49,7 @@ void add_container_examples(Examples& examples) {
 
   const auto payload = std::as_bytes(std::span("payload"));
   const std::vector<std::byte> block(kBlockSize, std::byte{7});
-  examples["journal_record"] = format_blocks(encode_journal_record({1, 2}, 4, 3, payload));
+  examples["journal_record"] = format_blocks(encode_journal_record({1, 2}, 4, 3, payload, {}, kVersion));
   examples["inline_journal_record"] =
       format_blocks(encode_journal_record({1, 2}, 4, 3, payload, block, kVersion));
   uint64_t page_hash = 1;
@@ -72,6 +72,25 @@ inline Examples make_overflow_examples() {
   examples["Superblock"] = format_blocks(encode_superblock(superblock)) + " " + description;
   add_record_example<2, OverflowIndexBlock>(examples);
   return examples;
+}
+
+// Each kind of block in the journal's ring.
+inline Examples make_journal_examples(FormatVersion version) {
+  std::vector<std::byte> bytes(kMaxInlineBlockCount * kBlockSize);
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    bytes[index] = static_cast<std::byte>(index % 251);
+  }
+  const auto format_record = [&](size_t payload_size, size_t inline_block_count) {
+    return format_blocks(encode_journal_record({1, 2}, 4, 3, std::span(bytes).first(payload_size),
+                                               std::span(bytes).first(inline_block_count * kBlockSize),
+                                               version));
+  };
+  return {{"small_record", format_record(100, 0)},
+          {"large_record", format_record(6000, 0)},
+          {"inline_record", format_record(100, 2)},
+          {"largest_inline_record", format_record(1000, kMaxInlineBlockCount)},
+          {"padding", format_blocks(encode_journal_padding({1, 2}, 61, 60, 3, version))},
+          {"unwritten_block", format_blocks(encode_unwritten_block({1, 2}))}};
 }
 
 // Every alternative of Message, Operation and Change, and the other stored records.

@@ -45,6 +45,10 @@ TEST(GoldenTest, StoreVersion3) {
   expect_equal_examples(read_golden_file("store-3.txt"), make_overflow_examples());
 }
 
+TEST(GoldenTest, JournalVersion5) {
+  expect_equal_examples(read_golden_file("journal-5.txt"), make_journal_examples(5));
+}
+
 TEST(GoldenTest, BinaryVersion4) {
   static_assert(kNewestVersion == 5, "add golden files for the new version");
   expect_equal_examples(read_golden_file("binary-4.txt"), make_binary_examples<4>());

@@ -26,9 +26,7 @@ DeviceBlockStore::DeviceBlockStore(std::unique_ptr<StoreCore> core,
 void DeviceBlockStore::update_format_version() {
   const FormatVersion version = core_->versions.get_cluster_version();
   if (core_->checkpointer->get_superblock().format_version < version) {
-    core_->checkpointer->set_format_version(version);
-    core_->checkpointer->request_checkpoint();
-    core_->commit_change(change::Padding{}, Journal::Commit::kAtOnce);
+    core_->journal->raise_format_version(version);
   }
 }
 

@@ -4,15 +4,15 @@
 namespace steadydisk {
 namespace {
 
-// The journal holds 40 inline records before a checkpoint is due.
+// The journal holds 30 inline records before a checkpoint is due.
 class InlineDataTest : public StoreFixture {
  protected:
   // A power loss keeps some volatile writes at random, so the tests of it repeat.
   static constexpr uint64_t kRoundCount = 20;
 
-  InlineDataTest() : StoreFixture(uint64_t{256} << 20) {
+  explicit InlineDataTest(FormatVersion version = kNewestVersion) : StoreFixture(uint64_t{256} << 20) {
     disk.get_options().latency = {1ms, 1ms};
-    raise_format_version();
+    raise_format_version(version);
     measure_device();
   }
 
@@ -62,6 +62,12 @@ class InlineDataTest : public StoreFixture {
   bool has_checkpointed = false;
 };
 
+// Its records have less than a block of parity.
+class Version4InlineDataTest : public InlineDataTest {
+ protected:
+  Version4InlineDataTest() : InlineDataTest(kJournalParityVersion) {}
+};
+
 TEST_F(InlineDataTest, LoneWriteIsDurableAfterOneDeviceWrite) {
   for (uint64_t seed = 1; seed <= kRoundCount; ++seed) {
     world.run_for(1s);
@@ -77,7 +83,7 @@ TEST_F(InlineDataTest, LoneWriteIsDurableAfterOneDeviceWrite) {
   }
 }
 
-TEST_F(InlineDataTest, WriteBackStartsAfterTheAcknowledgement) {
+TEST_F(Version4InlineDataTest, WriteBackStartsAfterTheAcknowledgement) {
   world.run_for(1s);
   const uint64_t initial_bytes = store->get_statistics().device_written_bytes;
   const auto count_written_blocks = [&] {
@@ -89,6 +95,18 @@ TEST_F(InlineDataTest, WriteBackStartsAfterTheAcknowledgement) {
   world.run_for(10ms);
   EXPECT_EQ(acknowledged_block_count, 3);  // The record.
   EXPECT_EQ(count_written_blocks(), 5);
+}
+
+TEST_F(InlineDataTest, LoneWriteCostsItsRecordAndItsSlots) {
+  for (const auto& [block_count, device_block_count] : {std::pair{1U, 4U}, {2U, 6U}}) {
+    world.run_for(1s);
+    const uint64_t initial_bytes = store->get_statistics().device_written_bytes;
+    ASSERT_TRUE(append_operation(make_write({0, block_count}, 1)));
+    sync_store();
+    world.run_for(10ms);
+    EXPECT_EQ(store->get_statistics().device_written_bytes - initial_bytes,
+              device_block_count * kBlockSize);
+  }
 }
 
 TEST_F(InlineDataTest, ReadDuringWriteBackReturnsTheData) {
@@ -168,7 +186,7 @@ TEST_F(InlineDataTest, ReplayKeepsLaterMergeInTheSameSlots) {
   EXPECT_TRUE(has_data({500, 2}, 2));
 }
 
-TEST_F(InlineDataTest, AnyDamagedSectorOfTheRecordLosesNothing) {
+TEST_F(Version4InlineDataTest, AnyDamagedSectorOfTheRecordLosesNothing) {
   for (size_t sector = 0; sector < 24; ++sector) {
     const uint64_t position = store->get_journal_sequence();
     commit_operation(make_write({0, 2}, sector + 1));
@@ -181,7 +199,7 @@ TEST_F(InlineDataTest, AnyDamagedSectorOfTheRecordLosesNothing) {
   }
 }
 
-TEST_F(InlineDataTest, EntryWithTornInlineDataIsRemoved) {
+TEST_F(Version4InlineDataTest, EntryWithTornInlineDataIsRemoved) {
   const SimulatedDisk::Image old_image = disk.get_image();
   const uint64_t position = store->get_journal_sequence();
   ASSERT_TRUE(append_operation(make_write({0, 2}, 1)));
@@ -195,7 +213,7 @@ TEST_F(InlineDataTest, EntryWithTornInlineDataIsRemoved) {
   EXPECT_EQ(get_damaged_position(), LogPosition{});
 }
 
-TEST_F(InlineDataTest, RecordWithFourAdjacentGarbledSectorsIsReadable) {
+TEST_F(Version4InlineDataTest, RecordWithFourAdjacentGarbledSectorsIsReadable) {
   for (size_t first_sector = 0; first_sector + 4 <= 24; ++first_sector) {
     const uint64_t position = commit_record_and_crash(make_write({0, 2}, first_sector + 1));
     for (size_t sector = first_sector; sector < first_sector + 4; ++sector) {
@@ -209,7 +227,7 @@ TEST_F(InlineDataTest, RecordWithFourAdjacentGarbledSectorsIsReadable) {
 }
 
 // Each of the two device writes at the ring's end can have a garbled sector.
-TEST_F(InlineDataTest, RecordAtTheEndOfTheRingSurvivesAGarbledSectorOnEachSide) {
+TEST_F(Version4InlineDataTest, RecordAtTheEndOfTheRingSurvivesAGarbledSectorOnEachSide) {
   const BlockRing& ring = geometry.journal;
   persist_applied_entries();
   while (ring.count_blocks_before_wrap(store->get_journal_sequence()) != 2) {
@@ -228,7 +246,7 @@ TEST_F(InlineDataTest, RecordAtTheEndOfTheRingSurvivesAGarbledSectorOnEachSide) 
 }
 
 // Without older contents in any sector, the write may have been acknowledged.
-TEST_F(InlineDataTest, RecordWithAGarbledBlockIsDamage) {
+TEST_F(Version4InlineDataTest, RecordWithAGarbledBlockIsDamage) {
   // Only the first block is as severe as the one block of an ordinary record.
   for (const uint64_t block : {2, 1, 0}) {
     const uint64_t position = commit_record_and_crash(make_write({0, 2}, block + 1));

@@ -85,7 +85,7 @@ class Recovery {
       }
       journal_reader_.emplace(std::move(journal),
                               JournalIdentity{superblock_.store_id, superblock_.generation},
-                              superblock_.journal_start);
+                              superblock_.journal_start, superblock_.format_version);
       torn_write_detector_.emplace(*journal_reader_);
       core_->checkpoint_space->load_index(superblock_.overflow_index,
                                           [this] { replay_checkpoint_log(); });

@@ -28,8 +28,8 @@ class StoreFixture : public testing::Test, public StoreTestHarness {
     return get_replica().get_metadata().restart.value_or(RestartRecord{}).damaged_position;
   }
 
-  void raise_format_version() {
-    process.get_runtime().versions.raise_cluster_version(kNewestVersion);
+  void raise_format_version(FormatVersion version = kNewestVersion) {
+    process.get_runtime().versions.raise_cluster_version(version);
     world.run_for(1s);
   }
   Result<> append_operation(Operation operation) {

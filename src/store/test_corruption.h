@@ -61,7 +61,7 @@ inline void convert_to_older_release(
                       journal.data() + position * kBlockSize);
   }
   JournalReader reader(journal, {superblock.store_id, superblock.generation},
-                       superblock.journal_start);
+                       superblock.journal_start, superblock.format_version);
   superblock.generation |= kParallelWriteGenerationBit;
   while (const std::optional<JournalRecord> record = reader.read_record()) {
     const Buffer blocks =

@@ -85,7 +85,11 @@ uint64_t Checkpointer::get_journal_limit() const {
   // A journal of full records would otherwise queue several times its size in memory.
   const bool is_queue_full = queued_bytes_ >= kFullQueueCheckpoints * max_checkpoint_bytes_ &&
                              durable_position_ > superblock_.journal_start;
-  return superblock_.journal_start + (is_queue_full ? 0 : geometry_.journal.block_count);
+  const uint64_t limit =
+      superblock_.journal_start + (is_queue_full ? 0 : geometry_.journal.block_count);
+  return superblock_.format_version < version_rise_.version
+             ? std::min(limit, version_rise_.journal_position)
+             : limit;
 }
 
 void Checkpointer::request_images() {
@@ -201,12 +205,15 @@ bool Checkpointer::start_checkpoint() {
     size += frame.bytes.size();
     ++frame_count;
   }
+  if (frames_[frame_count - 1].journal_end >= version_rise_.journal_position) {
+    format_version_ = std::max(format_version_, version_rise_.version);
+  }
   if (!space_.allocate_pages(superblock_, count_pages(size))) {
     report_exhaustion();
     return false;
   }
   checkpoint_ = {superblock_, frame_count};
-  is_checkpoint_requested_ = false;
+  is_checkpoint_requested_ = format_version_ < version_rise_.version;
   checkpoint_->superblock.write_count += 1;
   checkpoint_->superblock.format_version = format_version_;
   image_debt_bytes_ += kPaddingDebtBytes;

@@ -50,6 +50,11 @@ class Checkpointer {
   void request_checkpoint() { is_checkpoint_requested_ = true; }
   // Applies from the next checkpoint that starts.
   void set_format_version(FormatVersion version) { format_version_ = version; }
+  // Applies from the checkpoint that reaches `journal_position`, which is the end of a queued
+  // payload. Until that checkpoint is durable, the journal's limit is at most that position.
+  void set_format_version_at(FormatVersion version, uint64_t journal_position) {
+    version_rise_ = {version, journal_position};
+  }
 
   // The journal may write the records that end at or before this position.
   uint64_t get_journal_limit() const;
@@ -68,6 +73,11 @@ class Checkpointer {
     uint64_t journal_end = 0;
     uint64_t generation = 0;
     PassCursor pass_cursor;
+  };
+
+  struct VersionRise {
+    FormatVersion version = kOldestVersion;
+    uint64_t journal_position = 0;
   };
 
   // A checkpoint in progress. It takes frames from the queue as it writes.
@@ -92,6 +102,7 @@ class Checkpointer {
   const StoreState& state_;
   Superblock superblock_;
   FormatVersion format_version_ = superblock_.format_version;
+  VersionRise version_rise_{};  // Pending while its version is above that of `superblock_`.
   const Geometry geometry_;
   const size_t max_checkpoint_bytes_;
   Callback<> on_checkpoint_;

@@ -138,6 +138,22 @@ void Journal::sync(Callback<> on_durable) {
   }
 }
 
+void Journal::raise_format_version(FormatVersion version) {
+  checkpointer_.request_checkpoint();
+  commit_change(change::Padding{}, Commit::kAtOnce);
+  if (version < kJournalBlockParityVersion) {
+    checkpointer_.set_format_version(version);
+    return;
+  }
+  // Recovery must know the layout of a record that has lost its first block. So the checkpoint that
+  // stores `version` releases every older record, and precedes every newer one.
+  if (!open_batch_.payload.empty()) {
+    seal_batch();
+  }
+  min_record_version_ = version;
+  checkpointer_.set_format_version_at(version, open_batch_.position);
+}
+
 void Journal::collect_pending_slots(std::vector<Slot>& slots) const {
   slots.insert(slots.end(), open_batch_.released_slots.begin(), open_batch_.released_slots.end());
   for (const Batch& batch : sealed_batches_) {
@@ -158,7 +174,7 @@ bool Journal::decide_inlining(const Batch& batch) {
 }
 
 void Journal::seal_batch() {
-  open_batch_.version = state_.get_format_version();
+  open_batch_.version = std::max(state_.get_format_version(), min_record_version_);
   if (open_batch_.slot_count > 0) {
     previous_slot_count_ = open_batch_.slot_count;
     open_batch_.is_inline = decide_inlining(open_batch_);
@@ -166,17 +182,20 @@ void Journal::seal_batch() {
   const uint64_t block_count =
       count_journal_blocks(open_batch_.payload.size(),
                            open_batch_.is_inline ? open_batch_.slot_count : 0, open_batch_.version);
-  if (block_count > ring_.block_count) {
+  // Parity covers one damaged block, and each device write can have one. So a record wraps only if
+  // it does not fit the ring together with its padding.
+  const uint64_t remaining_count = ring_.count_blocks_before_wrap(open_batch_.position);
+  const bool must_pad = remaining_count == 1 && open_batch_.version >= kJournalBlockParityVersion;
+  if (must_pad ||
+      (remaining_count < block_count && remaining_count + block_count <= ring_.block_count)) {
+    open_batch_.padding_block_count = remaining_count;
+  }
+  if (open_batch_.padding_block_count + block_count > ring_.block_count) {
     device_.report_failure(make_error(ErrorCode::kNoSpace,
                                       "a change of size_bytes={} exceeds journal_bytes={}",
                                       open_batch_.payload.size(), ring_.block_count * kBlockSize)
                                .value());
     return;
-  }
-  // Parity covers one garbled sector, and each device write can have one. So no record wraps.
-  const uint64_t remaining_count = ring_.count_blocks_before_wrap(open_batch_.position);
-  if (remaining_count < block_count && remaining_count + block_count <= ring_.block_count) {
-    open_batch_.padding_block_count = remaining_count;
   }
   const uint64_t end_position =
       open_batch_.position + open_batch_.padding_block_count + block_count;
@@ -243,10 +262,11 @@ void Journal::write_record(Batch& batch) {
   const Buffer inline_data = concatenate_data(batch.data_writes);
   std::vector<BlockWrite> writes;
   const uint64_t record_position = batch.position + batch.padding_block_count;
-  for (uint64_t position = batch.position; position < record_position; ++position) {
-    const auto block = static_cast<Slot>(ring_.get_block(position));
-    append_slot_writes({&block, 1},
-                       encode_journal_record(identity_, position, durable_position_, {}), writes);
+  if (batch.padding_block_count > 0) {
+    writes.push_back({ring_.get_block(batch.position),
+                      batch.padding_block_count,
+                      {encode_journal_padding(identity_, batch.position, durable_position_,
+                                              batch.padding_block_count, batch.version)}});
   }
   const Buffer record =
       encode_journal_record(identity_, record_position, durable_position_, batch.payload,

@@ -36,6 +36,8 @@ class Journal {
   // Submits the open batch after the current events.
   void request_submission();
   void sync(Callback<> on_durable);
+  // Stores `version`, which is above the superblock's, with a checkpoint.
+  void raise_format_version(FormatVersion version);
 
   uint64_t get_durable_position() const { return durable_position_; }
   // No record has been written at or above it.
@@ -93,6 +95,8 @@ class Journal {
   const BlockRing ring_;
   const size_t max_batch_bytes_;
 
+  // Above the store's format version while the batches wait for the checkpoint that raises it.
+  FormatVersion min_record_version_ = kOldestVersion;
   Batch open_batch_;
   bool is_open_batch_requested_ = false;
   size_t previous_slot_count_ = 0;  // Of the last sealed batch with data.

@@ -10,14 +10,17 @@
 namespace steadydisk {
 namespace {
 
+// The loss that a record's parity covers. The values are stored.
+enum class Parity : uint8_t { kNone = 0, kSector = 2, kBlock = 3 };
+
 struct SectorHeader {
   uint64_t hash;  // Of the rest of the sector, seeded with the store id.
   uint64_t generation;
   uint64_t record_position;
   uint64_t durable_position;
   uint32_t payload_size;
-  uint32_t number : 23;  // Within the record.
-  uint32_t has_parity : 1;
+  uint32_t number : 22;  // Within the record.
+  uint32_t parity : 2;   // A Parity.
   uint32_t inline_block_count : 8;
 };
 
@@ -25,15 +28,26 @@ constexpr size_t kSectorSize = 512;
 constexpr size_t kSectorsPerBlock = kBlockSize / kSectorSize;
 constexpr size_t kPieceSize = kSectorSize - sizeof(SectorHeader);
 constexpr size_t kDataSectorsPerParitySector = 64;
+constexpr uint64_t kMinBlockParityBlockCount = 2;
 
 size_t count_pieces(size_t payload_size) {
   return std::max<size_t>(1, (payload_size + kPieceSize - 1) / kPieceSize);
 }
 
-// A smaller payload without inline data has two copies in its one block.
-bool needs_parity(size_t payload_size, size_t inline_block_count, FormatVersion version) {
-  return version >= kJournalParityVersion &&
-         (inline_block_count > 0 || 2 * count_pieces(payload_size) > kSectorsPerBlock);
+Parity select_parity(size_t payload_size, size_t inline_block_count, FormatVersion version) {
+  if (version >= kJournalBlockParityVersion) {
+    return Parity::kBlock;
+  }
+  const bool fits_block_twice =
+      inline_block_count == 0 && 2 * count_pieces(payload_size) <= kSectorsPerBlock;
+  return version < kJournalParityVersion || fits_block_twice ? Parity::kNone : Parity::kSector;
+}
+
+size_t count_min_parity_sectors(Parity parity, size_t data_sector_count) {
+  const size_t count = 1 + data_sector_count / kDataSectorsPerParitySector;
+  return parity == Parity::kNone     ? 0
+         : parity == Parity::kSector ? count
+                                     : std::max(count, kSectorsPerBlock);
 }
 
 // At -O2, GCC vectorizes the loop only if kSize is a multiple of the vector size.
@@ -85,21 +99,24 @@ SectorKind classify_sector(std::span<const std::byte> sector, JournalIdentity id
 }  // namespace
 
 // The sectors of a record hold its payload, its inline data and its parity, in this order. Sectors
-// whose numbers are equal modulo the parity count form a class, whose pieces XOR to zero.
+// whose numbers are equal modulo the parity count form a class, whose pieces XOR to zero. With
+// Parity::kBlock, the sectors of a block are thus in different classes.
 struct RecordLayout {
-  RecordLayout(size_t payload_size, size_t inline_block_count, bool has_parity)
+  RecordLayout(size_t payload_size, size_t inline_block_count, Parity parity)
       : payload_piece_count(count_pieces(payload_size)),
         data_size(inline_block_count * kBlockSize) {
     const size_t data_count = data_size == 0 ? 0 : count_pieces(data_size);
     const size_t min_payload_count = payload_piece_count * (data_size == 0 ? 1 : 2);
-    const size_t min_parity_count = has_parity ? 1 + data_count / kDataSectorsPerParitySector : 0;
+    const size_t min_parity_count = count_min_parity_sectors(parity, data_count);
     block_count = (min_payload_count + data_count + min_parity_count + kSectorsPerBlock - 1) /
                   kSectorsPerBlock;
-    data_start = has_parity ? min_payload_count : count_sectors() - data_count;
+    // The spare sectors hold further parity with Parity::kSector, and otherwise the payload.
+    data_start = parity == Parity::kSector ? min_payload_count
+                                           : count_sectors() - data_count - min_parity_count;
     parity_start = data_start + data_count;
   }
   explicit RecordLayout(const SectorHeader& header)
-      : RecordLayout(header.payload_size, header.inline_block_count, header.has_parity != 0) {}
+      : RecordLayout(header.payload_size, header.inline_block_count, static_cast<Parity>(header.parity)) {}
 
   size_t count_sectors() const { return block_count * kSectorsPerBlock; }
   size_t count_parity_sectors() const { return count_sectors() - parity_start; }
@@ -114,7 +131,7 @@ struct RecordLayout {
 uint64_t count_journal_blocks(size_t payload_size, size_t inline_block_count,
                               FormatVersion version) {
   return RecordLayout(payload_size, inline_block_count,
-                      needs_parity(payload_size, inline_block_count, version))
+                      select_parity(payload_size, inline_block_count, version))
       .block_count;
 }
 
@@ -126,8 +143,8 @@ Buffer encode_journal_record(JournalIdentity identity, uint64_t position, uint64
       .record_position = position,
       .durable_position = durable_position,
       .payload_size = static_cast<uint32_t>(payload.size()),
-      .has_parity =
-          needs_parity(payload.size(), inline_data.size() / kBlockSize, version) ? 1U : 0U,
+      .parity = static_cast<uint32_t>(
+          select_parity(payload.size(), inline_data.size() / kBlockSize, version)),
       .inline_block_count = static_cast<uint32_t>(inline_data.size() / kBlockSize)};
   const RecordLayout layout(header);
   Buffer record = Buffer::allocate(layout.block_count * kBlockSize);
@@ -154,9 +171,23 @@ Buffer encode_journal_record(JournalIdentity identity, uint64_t position, uint64
   return record;
 }
 
+Buffer encode_journal_padding(JournalIdentity identity, uint64_t position,
+                              uint64_t durable_position, uint64_t block_count,
+                              FormatVersion version) {
+  Buffer padding = Buffer::allocate(block_count * kBlockSize);
+  for (uint64_t index = 0; index < block_count;) {
+    // Only a record without parity fits the ring's last block.
+    const Buffer record = encode_journal_record(identity, position + index, durable_position, {},
+                                                {}, index + 1 < block_count ? version : kOldestVersion);
+    std::ranges::copy(record.get_bytes(), padding.data() + index * kBlockSize);
+    index += record.size() / kBlockSize;
+  }
+  return padding;
+}
+
 Buffer encode_unwritten_block(JournalIdentity identity) {
   return encode_journal_record({identity.store_id}, 0, 0,
-                               std::as_bytes(std::span(&identity.generation, 1)));
+                               std::as_bytes(std::span(&identity.generation, 1)), {}, kOldestVersion);
 }
 
 bool is_journal_block_intact(std::span<const std::byte> block, JournalIdentity identity,
@@ -178,13 +209,20 @@ struct JournalReader::Sector {
   const std::byte* piece;
 };
 
-JournalReader::JournalReader(Buffer journal, JournalIdentity identity, uint64_t start_position)
+JournalReader::JournalReader(Buffer journal, JournalIdentity identity, uint64_t start_position,
+ FormatVersion version)
     : journal_(std::move(journal)),
       identity_(identity),
+      has_block_parity_(version >= kJournalBlockParityVersion),
       position_(start_position),
       end_position_(start_position + journal_.size() / kBlockSize) {}
 
 std::optional<JournalRecord> JournalReader::read_record() {
+  // The ring's last block can only be padding here, so its contents do not matter.
+  if (has_block_parity_ && position_ < end_position_ &&
+      (position_ + 1) % (journal_.size() / kBlockSize) == 0) {
+    return JournalRecord{.position = position_++};
+  }
   const std::optional<Sector> first = find_header_sector();
   if (!first) {
     return std::nullopt;
@@ -215,12 +253,18 @@ std::optional<JournalRecord> JournalReader::read_record() {
 }
 
 Result<JournalReader::End> JournalReader::classify_end() const {
+  // A recovery was interrupted while it reset the ring, so this generation has no record.
+  if (has_block_parity_ && (identity_.generation & kInheritedRingGenerationBit) != 0) {
+    return End::kClean;
+  }
   const uint64_t sector_count = (end_position_ - position_) * kSectorsPerBlock;
   const std::optional<Sector> first = find_header_sector();
+  const uint64_t min_sector_count =
+      (has_block_parity_ ? kMinBlockParityBlockCount : 1) * kSectorsPerBlock;
   const uint64_t record_sector_count =
-      first ? RecordLayout(first->header).count_sectors() : kSectorsPerBlock;
-  // No record starts at the end of the ring until a checkpoint has moved that end.
-  bool is_unacknowledged = sector_count == 0;
+      first ? RecordLayout(first->header).count_sectors() : min_sector_count;
+  // No record passes the end of the ring until a checkpoint has moved that end.
+  bool is_unacknowledged = sector_count < min_sector_count;
   for (uint64_t number = 0; number < sector_count; ++number) {
     const Sector sector = read_sector(number);
     if (sector.kind == SectorKind::kCurrent && sector.header.durable_position > position_) {
@@ -246,9 +290,9 @@ JournalReader::Sector JournalReader::read_sector(uint64_t number) const {
 }
 
 std::optional<JournalReader::Sector> JournalReader::find_header_sector() const {
-  for (uint64_t number = 0; number < kSectorsPerBlock; ++number) {
+  for (uint64_t number = 0; number < kMinBlockParityBlockCount * kSectorsPerBlock; ++number) {
     const Sector sector = read_sector(number);
-    if (sector.kind == SectorKind::kCurrent &&
+    if (sector.kind == SectorKind::kCurrent && sector.header.record_position == position_ &&
         RecordLayout(sector.header).block_count <= end_position_ - position_) {
       return sector;
     }

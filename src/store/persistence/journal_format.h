@@ -10,9 +10,8 @@
 #include "base/version.h"
 
 // A journal record is whole blocks, and every sector of it validates itself. The payload is cut
-// into pieces of one sector, which repeat until the blocks are full. An inline record has the
-// payload twice, the data once, and then parity, as has a large payload after its one copy. A
-// position counts blocks.
+// into pieces of one sector, which repeat until the blocks are full. Inline data and parity follow.
+// A position counts blocks.
 namespace steadydisk {
 
 // Set in each generation of releases 0.1.0 and 0.2.0, which wrote a record in parallel with its
@@ -48,7 +47,9 @@ struct JournalRecord {
 inline constexpr size_t kMaxInlineBlockCount = 128;
 // A record of an older version has further copies of its payload instead of parity.
 inline constexpr FormatVersion kJournalParityVersion = 4;
-// From this version on, a record survives the loss of any one of its blocks.
+// From this version on, a record survives the loss of any one of its blocks, so it has at least
+// two. A store of this version has no live record of an older one, and none that starts in the
+// ring's last block.
 inline constexpr FormatVersion kJournalBlockParityVersion = 5;
 
 uint64_t count_journal_blocks(size_t payload_size, size_t inline_block_count,
@@ -57,8 +58,11 @@ uint64_t count_journal_blocks(size_t payload_size, size_t inline_block_count,
 // Every record that starts below `durable_position` had been durable when this one was written.
 Buffer encode_journal_record(JournalIdentity identity, uint64_t position, uint64_t durable_position,
                              std::span<const std::byte> payload,
-                             std::span<const std::byte> inline_data = {},
-                             FormatVersion version = kNewestVersion);
+                             std::span<const std::byte> inline_data, FormatVersion version);
+// Empty records for the `block_count` blocks from `position` to the end of the ring.
+Buffer encode_journal_padding(JournalIdentity identity, uint64_t position,
+                              uint64_t durable_position, uint64_t block_count,
+                              FormatVersion version);
 
 // A block of the ring that the generation of `identity` has not written yet.
 Buffer encode_unwritten_block(JournalIdentity identity);
@@ -78,7 +82,9 @@ class JournalReader {
     kDamaged,  // The next record is unreadable, and may have been acknowledged.
   };
 
-  JournalReader(Buffer journal, JournalIdentity identity, uint64_t start_position);
+  // `start_position` and `version` are those of the superblock.
+  JournalReader(Buffer journal, JournalIdentity identity, uint64_t start_position,
+                FormatVersion version);
 
   // The next record, unless a piece of its payload is missing.
   std::optional<JournalRecord> read_record();
@@ -92,7 +98,7 @@ class JournalReader {
 
   // `number` counts sectors from the start of the record at `position_`.
   Sector read_sector(uint64_t number) const;
-  // The first current sector of the record's first block.
+  // The first current sector of the record's first two blocks.
   std::optional<Sector> find_header_sector() const;
   // Fills `piece` from sector `number` or, if that is not current, from its parity class.
   bool read_piece(const RecordLayout& layout, size_t number, std::span<std::byte> piece) const;
@@ -100,6 +106,7 @@ class JournalReader {
 
   Buffer journal_;
   JournalIdentity identity_;
+  bool has_block_parity_;
   uint64_t position_;
   uint64_t end_position_;
 };
