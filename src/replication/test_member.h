@@ -7,6 +7,7 @@
 #include "replication/replica.h"
 #include "replication/spare/spare.h"
 #include "store/store_test_harness.h"
+#include "store/test_power_loss.h"
 
 namespace steadydisk {
 
@@ -52,7 +53,7 @@ class TestMember final : public Transport {
     store_.reset();
     scheduler_.reset();
     device_.reset();
-    disk_.lose_power();
+    cut_store_power(disk_);
   }
   // The manager's record is the highest mark at any power loss.
   void restart() {

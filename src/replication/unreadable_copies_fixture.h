@@ -50,8 +50,12 @@ class UnreadableCopiesTest : public GroupFixture {
     } else {
       SimulatedDisk::Image image = disk.get_image();
       const Geometry geometry(get_device_size(id) / kBlockSize);
-      image[geometry.journal.get_block(journal_ends_.at(id) - 1)] =
-          Buffer::allocate_zeroed(kBlockSize);
+      // One block more than the last record survives.
+      const uint64_t block_count = get_cluster_version() >= kJournalBlockParityVersion ? 2 : 1;
+      for (uint64_t distance = 1; distance <= block_count; ++distance) {
+        image[geometry.journal.get_block(journal_ends_.at(id) - distance)] =
+            Buffer::allocate_zeroed(kBlockSize);
+      }
       disk.restore_image(std::move(image));
       get_member(id).clear_recorded_mark();
     }

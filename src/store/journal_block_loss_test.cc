@@ -280,12 +280,28 @@ TEST_F(JournalDamageTest, PowerLossesDuringRecoveryCanDamageAdjacentBlocks) {
   EXPECT_EQ(store->get_node_metadata().size(), 10);
 }
 
-// At version 4, the next record may be the whole damaged block.
-TEST_F(JournalDamageTest, UnfinalizedStoreSurvivesADamagedBlockOfAnUnfinishedRecord) {
-  raise_format_version(kJournalParityVersion);
-  ASSERT_TRUE(open_damaged_image(SimulatedDisk::Image(disk.get_image()),
-                                 store->get_journal_sequence(), BlockDamage::kGarbled));
-  run_expected_failure([&] { EXPECT_EQ(get_damaged_position(), LogPosition{}); });
+class UnfinalizedJournalDamageTest : public BlockLossFixture {
+ protected:
+  void SetUp() override {
+    disk.get_options().latency = {1ms, 1ms};
+    raise_format_version(kJournalParityVersion);
+    commit_operation(make_write({0, 2}, 1));
+  }
+  void expect_no_damage_after_loss_of(uint64_t position) {
+    ASSERT_TRUE(open_damaged_image(SimulatedDisk::Image(disk.get_image()), position,
+                                   BlockDamage::kGarbled));
+    run_expected_failure([&] { EXPECT_EQ(get_damaged_position(), LogPosition{}); });
+  }
+};
+
+TEST_F(UnfinalizedJournalDamageTest, StoreSurvivesTheLossOfTheFirstBlockOfAnUnfinishedRecord) {
+  expect_no_damage_after_loss_of(store->get_journal_sequence());
+}
+
+TEST_F(UnfinalizedJournalDamageTest, InlineWriteSurvivesTheLossOfTheLastBlockOfItsRecord) {
+  ASSERT_TRUE(append_operation(make_write({0, 2}, 2)));
+  sync_store();
+  expect_no_damage_after_loss_of(store->get_journal_sequence() - 1);
 }
 
 class JournalVersionRiseTest : public BlockLossFixture,

@@ -71,19 +71,19 @@ class ModelRun : StoreTestHarness {
   ModelRun(uint64_t seed, bool has_recovery_changes)
       : StoreTestHarness(seed), random_(seed), has_recovery_changes_(has_recovery_changes) {}
 
-  void run_operations(int operation_count) {
+  // The store rises from `initial_version` to the newest.
+  void run_operations(int operation_count, FormatVersion initial_version) {
     disk.get_options().latency = {20us, 200us, random_.draw_chance(0.5) ? 0.05 : 0, 5ms};
     ASSERT_TRUE(open_store());
     if (random_.draw_chance(0.03)) {
       fill_store();
     }
     const double crash_probability = random_.draw_chance(0.5) ? 0.02 : 0.003;
-    // A quarter of the runs stay in the oldest format.
+    // A quarter of the runs stay in the initial format.
     const int rise_count = static_cast<int>(random_.draw_below(4)) * (operation_count / 3 + 1);
     for (int count = 0; count < operation_count && !testing::Test::HasFailure(); ++count) {
-      if (count >= rise_count) {
-        process.get_runtime().versions.raise_cluster_version(kNewestVersion);
-      }
+      process.get_runtime().versions.raise_cluster_version(count >= rise_count ? kNewestVersion
+                                                                               : initial_version);
       run_operation();
       if (random_.draw_chance(0.5)) {
         world.run_for(random_.draw_duration(0us, 150us));
@@ -502,11 +502,11 @@ TEST_P(StoreModelTest, MatchesReferenceAcrossCrashes) {
        seed < (GetParam() + 1) * kSeedsPerTest && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     ModelRun(seed, /*has_recovery_changes=*/GetParam() >= 4)
-        .run_operations(seed % 100 == 0 ? 4000 : 400);
+        .run_operations(seed % 100 == 0 ? 4000 : 400, GetParam() >= 6 ? kJournalParityVersion : kOldestVersion);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, StoreModelTest, testing::Range<uint64_t>(0, 6));
+INSTANTIATE_TEST_SUITE_P(Seeds, StoreModelTest, testing::Range<uint64_t>(0, 7));
 
 }  // namespace
 }  // namespace steadydisk

@@ -64,10 +64,13 @@ inline void convert_to_older_release(
                        superblock.journal_start, superblock.format_version);
   superblock.generation |= kParallelWriteGenerationBit;
   while (const std::optional<JournalRecord> record = reader.read_record()) {
+    // The layout of version 5 stays, because it determines the positions of the records.
+    const bool has_block_parity = superblock.format_version >= kJournalBlockParityVersion &&
+                                  reader.get_position() - record->position > 1;
     const Buffer blocks =
         encode_journal_record({superblock.store_id, superblock.generation}, record->position,
                               std::min(record->durable_position, first_in_flight_position),
-                              record->payload, record->inline_data.get_bytes(), kOldestVersion);
+                              record->payload, record->inline_data.get_bytes(), has_block_parity ? superblock.format_version : kOldestVersion);
     for (size_t offset = 0; offset < blocks.size(); offset += kBlockSize) {
       image[geometry.journal.get_block(record->position + offset / kBlockSize)] =
           blocks.get_slice(offset, kBlockSize);
