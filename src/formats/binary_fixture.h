@@ -49,7 +49,8 @@ void add_container_examples(Examples& examples) {
 
   const auto payload = std::as_bytes(std::span("payload"));
   const std::vector<std::byte> block(kBlockSize, std::byte{7});
-  examples["journal_record"] = format_blocks(encode_journal_record({1, 2}, 4, 3, payload, {}, kVersion));
+  examples["journal_record"] =
+      format_blocks(encode_journal_record({1, 2}, 4, 3, payload, {}, kVersion));
   examples["inline_journal_record"] =
       format_blocks(encode_journal_record({1, 2}, 4, 3, payload, block, kVersion));
   uint64_t page_hash = 1;
@@ -81,9 +82,9 @@ inline Examples make_journal_examples(FormatVersion version) {
     bytes[index] = static_cast<std::byte>(index % 251);
   }
   const auto format_record = [&](size_t payload_size, size_t inline_block_count) {
-    return format_blocks(encode_journal_record({1, 2}, 4, 3, std::span(bytes).first(payload_size),
-                                               std::span(bytes).first(inline_block_count * kBlockSize),
-                                               version));
+    return format_blocks(
+        encode_journal_record({1, 2}, 4, 3, std::span(bytes).first(payload_size),
+                              std::span(bytes).first(inline_block_count * kBlockSize), version));
   };
   return {{"small_record", format_record(100, 0)},
           {"large_record", format_record(6000, 0)},

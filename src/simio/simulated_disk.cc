@@ -79,7 +79,8 @@ void SimulatedDisk::set_hanging(bool is_hanging) {
 void SimulatedDisk::lose_power(PowerLossDamage max_damage) {
   abandon_operations(nullptr);
   Random& block_random = world_.get_random("interrupted_block");
-  const bool damages_blocks = max_damage == PowerLossDamage::kBlock && block_random.draw_chance(0.5);
+  const bool damages_blocks =
+      max_damage == PowerLossDamage::kBlock && block_random.draw_chance(0.5);
   const std::set<uint64_t> damaged_blocks =
       damages_blocks ? draw_interrupted_blocks(block_random) : std::set<uint64_t>();
   Random& random = world_.get_random("simulated_disk");

@@ -88,9 +88,9 @@ class CheckpointOverflowTest : public StoreFixture {
     Encoder(payload).encode(
         Change(change::AppendEntry{member_id, {{1, 1}, write}, {index.runs.back().first_block}}));
     const uint64_t position = superblock.journal_start;
-    const Buffer record =
-        encode_journal_record({superblock.store_id, superblock.generation}, position, position,
-                              payload, write.data.get_bytes().first(is_inline ? kBlockSize : 0), superblock.format_version);
+    const Buffer record = encode_journal_record(
+        {superblock.store_id, superblock.generation}, position, position, payload,
+        write.data.get_bytes().first(is_inline ? kBlockSize : 0), superblock.format_version);
     for (size_t offset = 0; offset < record.size(); offset += kBlockSize) {
       image[geometry.journal.get_block(position + offset / kBlockSize)] =
           record.get_slice(offset, kBlockSize);

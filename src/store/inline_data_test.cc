@@ -10,7 +10,8 @@ class InlineDataTest : public StoreFixture {
   // A power loss keeps some volatile writes at random, so the tests of it repeat.
   static constexpr uint64_t kRoundCount = 20;
 
-  explicit InlineDataTest(FormatVersion version = kNewestVersion) : StoreFixture(uint64_t{256} << 20) {
+  explicit InlineDataTest(FormatVersion version = kNewestVersion)
+      : StoreFixture(uint64_t{256} << 20) {
     disk.get_options().latency = {1ms, 1ms};
     raise_format_version(version);
     measure_device();

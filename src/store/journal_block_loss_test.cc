@@ -203,13 +203,13 @@ std::string format_test_name(const testing::TestParamInfo<JournalBlockLossTest::
                      kRingContentsNames.at(static_cast<size_t>(contents)), remaining_count);
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Records, JournalBlockLossTest,
-    testing::Combine(testing::Range<size_t>(0, kRecordKinds.size() - 1),
-                     testing::Values(RingContents::kResetBlocks, RingContents::kEarlierLap,
-                                     RingContents::kEarlierVersion),
-                     testing::Values(1, 2, 3, 4, 30)),
-    format_test_name);
+INSTANTIATE_TEST_SUITE_P(Records, JournalBlockLossTest,
+                         testing::Combine(testing::Range<size_t>(0, kRecordKinds.size() - 1),
+                                          testing::Values(RingContents::kResetBlocks,
+                                                          RingContents::kEarlierLap,
+                                                          RingContents::kEarlierVersion),
+                                          testing::Values(1, 2, 3, 4, 30)),
+                         format_test_name);
 // It follows the padding of the ring's last block, or wraps.
 INSTANTIATE_TEST_SUITE_P(LargestRecord, JournalBlockLossTest,
                          testing::Combine(testing::Values(kRecordKinds.size() - 1),

@@ -35,8 +35,8 @@ void recover_input(std::span<const std::byte> input) {
   StoreTestHarness harness;
   const Geometry& geometry = harness.geometry;
   Superblock superblock{.store_id = 1, .block_count = Geometry::kMinBlockCount};
-  superblock.format_version =
-      std::array{kNewestVersion, kJournalParityVersion, kPreviousVersion, kOldestVersion}[parameters.format_version % 4];
+  superblock.format_version = std::array{kNewestVersion, kJournalParityVersion, kPreviousVersion,
+                                         kOldestVersion}[parameters.format_version % 4];
   superblock.journal_start = parameters.journal_start;
   std::vector<std::byte> frame;
   Encoder(frame).encode(std::vector(changes.begin(), changes.end()));
@@ -47,15 +47,16 @@ void recover_input(std::span<const std::byte> input) {
   SimulatedDisk::Image image;
   store_blocks(image, geometry.checkpoint_log, 0,
                encode_pages(frame, PassMark{}, superblock.last_page_hash));
-  store_blocks(
-      image, geometry.journal, superblock.journal_start,
-      encode_journal_record({superblock.store_id, superblock.generation}, superblock.journal_start, 0,
-                            input.subspan(changes.size()), inline_data, superblock.format_version));
+  store_blocks(image, geometry.journal, superblock.journal_start,
+               encode_journal_record({superblock.store_id, superblock.generation},
+                                     superblock.journal_start, 0, input.subspan(changes.size()),
+                                     inline_data, superblock.format_version));
   image[0] = image[kBlocksPerSuperblockCopy] = encode_superblock(superblock);
   harness.disk.restore_image(std::move(image));
   if (const uint64_t block = parameters.damaged_sector / 8; block < geometry.first_slot) {
     const auto& damages = SimulatedDisk::kBlockDamages;
-    if (const size_t index = parameters.damage_kind % (damages.size() + 1); index < damages.size()) {
+    if (const size_t index = parameters.damage_kind % (damages.size() + 1);
+        index < damages.size()) {
       harness.disk.damage_block(block, damages[index]);
     } else {
       harness.overwrite_sector(block, parameters.damaged_sector % 8);

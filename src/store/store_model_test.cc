@@ -502,7 +502,8 @@ TEST_P(StoreModelTest, MatchesReferenceAcrossCrashes) {
        seed < (GetParam() + 1) * kSeedsPerTest && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     ModelRun(seed, /*has_recovery_changes=*/GetParam() >= 4)
-        .run_operations(seed % 100 == 0 ? 4000 : 400, GetParam() >= 6 ? kJournalParityVersion : kOldestVersion);
+        .run_operations(seed % 100 == 0 ? 4000 : 400,
+                        GetParam() >= 6 ? kJournalParityVersion : kOldestVersion);
   }
 }
 

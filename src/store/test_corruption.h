@@ -70,7 +70,8 @@ inline void convert_to_older_release(
     const Buffer blocks =
         encode_journal_record({superblock.store_id, superblock.generation}, record->position,
                               std::min(record->durable_position, first_in_flight_position),
-                              record->payload, record->inline_data.get_bytes(), has_block_parity ? superblock.format_version : kOldestVersion);
+                              record->payload, record->inline_data.get_bytes(),
+                              has_block_parity ? superblock.format_version : kOldestVersion);
     for (size_t offset = 0; offset < blocks.size(); offset += kBlockSize) {
       image[geometry.journal.get_block(record->position + offset / kBlockSize)] =
           blocks.get_slice(offset, kBlockSize);

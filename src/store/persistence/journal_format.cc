@@ -116,7 +116,8 @@ struct RecordLayout {
     parity_start = data_start + data_count;
   }
   explicit RecordLayout(const SectorHeader& header)
-      : RecordLayout(header.payload_size, header.inline_block_count, static_cast<Parity>(header.parity)) {}
+      : RecordLayout(header.payload_size, header.inline_block_count,
+                     static_cast<Parity>(header.parity)) {}
 
   size_t count_sectors() const { return block_count * kSectorsPerBlock; }
   size_t count_parity_sectors() const { return count_sectors() - parity_start; }
@@ -138,14 +139,13 @@ uint64_t count_journal_blocks(size_t payload_size, size_t inline_block_count,
 Buffer encode_journal_record(JournalIdentity identity, uint64_t position, uint64_t durable_position,
                              std::span<const std::byte> payload,
                              std::span<const std::byte> inline_data, FormatVersion version) {
-  SectorHeader header{
-      .generation = identity.generation,
-      .record_position = position,
-      .durable_position = durable_position,
-      .payload_size = static_cast<uint32_t>(payload.size()),
-      .parity = static_cast<uint32_t>(
-          select_parity(payload.size(), inline_data.size() / kBlockSize, version)),
-      .inline_block_count = static_cast<uint32_t>(inline_data.size() / kBlockSize)};
+  SectorHeader header{.generation = identity.generation,
+                      .record_position = position,
+                      .durable_position = durable_position,
+                      .payload_size = static_cast<uint32_t>(payload.size()),
+                      .parity = static_cast<uint32_t>(
+                          select_parity(payload.size(), inline_data.size() / kBlockSize, version)),
+                      .inline_block_count = static_cast<uint32_t>(inline_data.size() / kBlockSize)};
   const RecordLayout layout(header);
   Buffer record = Buffer::allocate(layout.block_count * kBlockSize);
   for (size_t number = 0; number < layout.count_sectors(); ++number, ++header.number) {
@@ -177,8 +177,9 @@ Buffer encode_journal_padding(JournalIdentity identity, uint64_t position,
   Buffer padding = Buffer::allocate(block_count * kBlockSize);
   for (uint64_t index = 0; index < block_count;) {
     // Only a record without parity fits the ring's last block.
-    const Buffer record = encode_journal_record(identity, position + index, durable_position, {},
-                                                {}, index + 1 < block_count ? version : kOldestVersion);
+    const Buffer record =
+        encode_journal_record(identity, position + index, durable_position, {}, {},
+                              index + 1 < block_count ? version : kOldestVersion);
     std::ranges::copy(record.get_bytes(), padding.data() + index * kBlockSize);
     index += record.size() / kBlockSize;
   }
@@ -187,7 +188,8 @@ Buffer encode_journal_padding(JournalIdentity identity, uint64_t position,
 
 Buffer encode_unwritten_block(JournalIdentity identity) {
   return encode_journal_record({identity.store_id}, 0, 0,
-                               std::as_bytes(std::span(&identity.generation, 1)), {}, kOldestVersion);
+                               std::as_bytes(std::span(&identity.generation, 1)), {},
+                               kOldestVersion);
 }
 
 bool is_journal_block_intact(std::span<const std::byte> block, JournalIdentity identity,
@@ -210,7 +212,7 @@ struct JournalReader::Sector {
 };
 
 JournalReader::JournalReader(Buffer journal, JournalIdentity identity, uint64_t start_position,
- FormatVersion version)
+                             FormatVersion version)
     : journal_(std::move(journal)),
       identity_(identity),
       has_block_parity_(version >= kJournalBlockParityVersion),
