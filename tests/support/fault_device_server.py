@@ -130,8 +130,9 @@ class FaultServer:
         return len(dirty_blocks)
 
     def damage_block(self, block: int, damage: str) -> None:
-        self.image[block * BLOCK_BYTES:(block + 1) * BLOCK_BYTES] = (
-            bytes(BLOCK_BYTES) if damage == "zeroed" else random.Random(block).randbytes(BLOCK_BYTES))
+        self.image.seek(block * BLOCK_BYTES)
+        self.image.write(bytes(BLOCK_BYTES) if damage == "zeroed"
+                         else random.Random(block).randbytes(BLOCK_BYTES))
         if damage == "unreadable":
             self.unreadable_blocks.add(block)
 
