@@ -87,7 +87,7 @@ class Recovery {
       }
       journal_reader_.emplace(std::move(journal),
                               JournalIdentity{superblock_.store_id, superblock_.generation},
-                              superblock_.journal_start);
+                              superblock_.journal_start, superblock_.format_version);
       core_->checkpoint_space->load_index(superblock_, [this](uint64_t damaged_index_count) {
         if (damaged_index_count > 0) {
           spdlog::warn(
