@@ -45,6 +45,10 @@ TEST(GoldenTest, StoreVersion3) {
   expect_equal_examples(read_golden_file("store-3.txt"), make_overflow_examples());
 }
 
+TEST(GoldenTest, JournalVersion5) {
+  expect_equal_examples(read_golden_file("journal-5.txt"), make_journal_examples(5));
+}
+
 TEST(GoldenTest, BinaryVersion4) {
   expect_equal_examples(read_golden_file("binary-4.txt"), make_binary_examples<4>());
 }
@@ -52,6 +56,10 @@ TEST(GoldenTest, BinaryVersion4) {
 TEST(GoldenTest, BinaryVersion5) {
   static_assert(kNewestVersion == 5, "add golden files for the new version");
   expect_equal_examples(read_golden_file("binary-5.txt"), make_binary_examples<5>());
+}
+
+TEST(GoldenTest, CheckpointVersion5) {
+  expect_equal_examples(read_golden_file("checkpoint-5.txt"), make_checkpoint_examples());
 }
 
 // Each file has the fields that its version has added. The fields of protobuf-2.1.txt need no new

@@ -26,9 +26,7 @@ DeviceBlockStore::DeviceBlockStore(std::unique_ptr<StoreCore> core,
 void DeviceBlockStore::update_format_version() {
   const FormatVersion version = core_->versions.get_cluster_version();
   if (core_->checkpointer->get_superblock().format_version < version) {
-    core_->checkpointer->set_format_version(version);
-    core_->checkpointer->request_checkpoint();
-    core_->commit_change(change::Padding{}, Journal::Commit::kAtOnce);
+    core_->journal->raise_format_version(version);
   }
 }
 
@@ -95,7 +93,8 @@ StoreStatistics DeviceBlockStore::get_statistics() const {
           .device_read_bytes = core_->device.get_read_bytes(),
           .device_written_bytes = core_->device.get_written_bytes(),
           .checkpoint_count = core_->checkpointer->get_checkpoint_count(),
-          .damaged_metadata_block_count = core_->metadata_scrubber->get_damaged_block_count(),
+          .damaged_metadata_block_count = core_->repaired_metadata_block_count +
+                                          core_->metadata_scrubber->get_damaged_block_count(),
           .metadata_capacity_bytes = account.metadata.capacity_bytes,
           .history_bytes = core_->state.get_usage().history_bytes,
           .is_device_unreadable = core_->device.get_probe().is_device_unreadable()};
