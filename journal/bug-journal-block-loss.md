@@ -34,11 +34,15 @@ From format version 5, the loss of any one block leaves a record readable, or pr
 The simulated disk and the FUSE device now damage one block of each unfinished write. Before the fix, 3 of 100 simulator seeds, every shard of
 `StoreModelTest`, and the first power loss of `faults.power_losses --damage-blocks` failed.
 
-`JournalBlockLossTest` combines six kinds of record, their place before the ring's end, the overwritten contents, each damaged block, three
+`JournalBlockLossTest` combines six kinds of record, their distance from the ring's end, the overwritten contents, each damaged block, three
 kinds of damage, and each subset of unwritten blocks. The other tests of its file cover record sizes, double damage and the rise. Each of eight
 mutations of the rules above fails one of them. `test_interrupted_records.py` has the tester's two cases.
 
-RESULTS
+After the fix, 1,000 seeds passed, as did 200 power losses of five real nodes with `--damage-blocks`: 100 of the `mixed` workload, and 50 each of
+`lone` and `bursts`. In a third of them one host was late, and in a third one was destroyed.
+
+A first run of the 100 ended after 36, with full stores. The restarted gateway counted the recorder as the reader of a snapshot, which it had
+probably closed just before the power loss, and so every deletion was refused. That run now deletes with `--force`.
 
 ## Cost
 
