@@ -127,7 +127,7 @@ def test_no_file_has_plaintext_or_a_key(make_cluster: ClusterFactory, tmp_path: 
     cluster.assert_contents("db@second", image)
     cluster.stop_cluster()
 
-    key_files = sorted(cluster.directory.glob("keys/*"))
+    key_files = sorted(cluster.directory.glob("keys/*.key"))
     old_key, new_key = (path.read_text().strip() for path in key_files)
     wrapped_key = read_wrapped_key(tmp_path / "first.sdb")
     volume_key = unwrap_key(wrapped_key, old_key)

@@ -15,7 +15,7 @@ import pytest
 
 from conftest import manage_cluster
 from support.cluster import (
-    MIB, TIMEOUT_SECONDS, assert_failure, run_program, run_steadydisk, wait_until)
+    MIB, NEWEST_VERSION, TIMEOUT_SECONDS, assert_failure, run_program, run_steadydisk, wait_until)
 from support.tls import NBD_OPT_STARTTLS, NBD_OPTION_MAGIC, TlsCluster, send_nbd_option
 
 ROLES = ["admin", "read-only", "manager", "node", "gateway", "nbd-client"]
@@ -381,7 +381,7 @@ def test_change_is_refused_while_it_cannot_be_audited(secure):
     assert read_audit_records(log_path.read_text())[0]["action"] == "delete_volumes"
 
 
-@pytest.mark.parametrize("kind, version", [("manager", 1), ("node", 4)])
+@pytest.mark.parametrize("kind, version", [("manager", 1), ("node", NEWEST_VERSION)])
 def test_listener_answers_another_wire_version_with_its_own(shared, kind, version):
     """A control frame always has version 1, and a data frame at least the cluster version."""
     shared.get_alert(kind, shared.tls_directory / "admin")  # Its warning must not hide the next.
