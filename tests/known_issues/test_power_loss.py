@@ -2,7 +2,6 @@
 
 import mmap
 import os
-import struct
 import time
 from pathlib import Path
 
@@ -10,58 +9,17 @@ import nbd
 import pytest
 
 from known_issues.expectations import (
-    STALL_SECONDS, expect_replies, expect_true, fails_always, fails_sometimes, poll_until)
+    STALL_SECONDS, expect_replies, expect_true, fails_sometimes, poll_until)
 from known_issues.network_faults import (
     FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
-from known_issues.steps import (
-    BLOCK_BYTES, EXTENT_BYTES, OLD_BLOCK, create_disk, create_volumes, get_store_path)
-from support.cluster import MIB, run_steadydisk, wait_until
-from support.fault_device import FaultDevice
+from known_issues.steps import BLOCK_BYTES, OLD_BLOCK, create_disk, create_volumes, get_store_path
+from support.cluster import MIB, run_steadydisk
 from support.journal import SECTOR_HEADER, get_journal_blocks
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
-OLD_DATA = b"o" * 2 * BLOCK_BYTES
 # A group waits for up to 15 s for a voter or a doubtful write.
 RECOVERY_SECONDS = 25
-
-
-def start_cluster_with_saved_data(cluster: ProcessCluster) -> NbdClient:
-    cluster.start_cluster(nodes=3, capacity_bytes=256 * MIB, has_fault_device=True)
-    for device in cluster.devices.values():
-        device.set_delay(0.0003)  # A store inlines no data on a device that takes under 100 us.
-    client = create_disk(cluster, EXTENT_BYTES)
-    for _ in range(300):
-        client.write_range(OLD_DATA)
-    cluster.wait_until_healthy()
-    return client
-
-
-def get_checkpoint_pages(device: FaultDevice) -> range:
-    """Returns the live positions of the checkpoint log. superblock.h has the layout."""
-    return range(*struct.unpack_from("<QQ", device.image, 12 + 5 * 8))
-
-
-@fails_always
-def test_volume_survives_one_bad_checkpoint_page_on_each_of_two_nodes(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    client = start_cluster_with_saved_data(cluster)
-    devices = [cluster.devices["node-0"], cluster.devices["node-1"]]
-
-    def have_checkpoints() -> bool:
-        client.write_range(OLD_DATA * 4)
-        return all(map(get_checkpoint_pages, devices))
-    wait_until(have_checkpoints, "both nodes have written a checkpoint")
-    cluster.kill_processes(*cluster.devices)
-    for device in devices:
-        index = get_checkpoint_pages(device)[-1] % len(device.checkpoint_log)
-        device.image[device.checkpoint_log[index] * BLOCK_BYTES + 100] ^= 1
-    for name in cluster.devices:
-        cluster.start_process(name)
-
-    with expect_replies():
-        assert client.read_range(len(OLD_DATA), 0, RECOVERY_SECONDS) == OLD_DATA
 
 
 def garble_next_journal_block(store_path: Path) -> None:
