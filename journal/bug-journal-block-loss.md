@@ -61,4 +61,7 @@ A store's writes wait once for the checkpoint of the rise. At 7,500 writes a sec
 
 The smallest store's ring always takes a change of 234,112 bytes, instead of 241,192.
 
+`OverloadTest.DeepQueuesKeepTheThroughputAndStarveNoVolume` needs 75% of the peak, and its default seed now has 74.5%. Over 20 draws of the disks' latencies,
+it has 73 to 81% at version 4 and 73 to 78% at version 5, with a mean of 76% in both, so the layout is not the cause. Halving the gateway's smallest batch made it far worse.
+
 Stores below version 5 keep the bug. Two destroyed blocks of one record still count as a device fault.

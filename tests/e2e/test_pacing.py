@@ -77,8 +77,8 @@ def test_snapshot_deletion_under_load_copies_nothing_and_returns_the_space(
                "the space is back at its baseline")
     wait_until(lambda: cluster.get_status()["reclaim_backlog_bytes"] == 0, "the backlog is empty")
 
-    # Each copy of a client's write also costs at most two journal blocks.
-    client_bytes = 3 * 2 * BLOCK_BYTES * len(offsets)
+    # Each copy of a client's write also costs at most three journal blocks, one of them parity.
+    client_bytes = 3 * (BLOCK_BYTES + 3 * 4096) * len(offsets)
     metadata_bytes = retained_bytes // 20
     assert sum_node_statistic(cluster, "device_read_bytes") - read_bytes < metadata_bytes
     assert (sum_node_statistic(cluster, "device_written_bytes") - written_bytes
