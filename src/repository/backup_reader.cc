@@ -15,10 +15,13 @@ Error convert_store_error(Error error) {
   return error;
 }
 
-Result<> add_backup(const Lineage& lineage, const JobId& id, BackupListing& listing) {
+Result<> add_backup(const Lineage& lineage, const JobId& id,
+                    const UnreadablePredicate& may_be_unreadable, BackupListing& listing) {
   Result<Manifest> manifest = read_visible_manifest(lineage, id);
+  const bool is_unreadable = !manifest && manifest.error().code == ErrorCode::kUnavailable &&
+                             may_be_unreadable && may_be_unreadable(id);
   // A listing is not atomic: it can have a new manifest without the packs that preceded it.
-  if (!manifest && manifest.error().code == ErrorCode::kCorruption) {
+  if (is_unreadable || (!manifest && manifest.error().code == ErrorCode::kCorruption)) {
     manifest =
         BackupReader::open_backup(lineage.get_store(), id).map([](const BackupReader& reader) {
           return reader.get_manifest();
@@ -36,6 +39,11 @@ Result<> add_backup(const Lineage& lineage, const JobId& id, BackupListing& list
     return {};
   }
   switch (manifest.error().code) {
+    case ErrorCode::kUnavailable:
+      if (!is_unreadable) {
+        return tl::unexpected(manifest.error());
+      }
+      [[fallthrough]];
     case ErrorCode::kCorruption:
     case ErrorCode::kFailedPrecondition:
     case ErrorCode::kUnsupportedVersion:
@@ -75,11 +83,13 @@ Result<Manifest> read_visible_manifest(const Lineage& lineage, const JobId& id) 
 Result<BackupReader> BackupReader::open_backup(ObjectStore& store, const JobId& id) {
   return Lineage::load_lineage(store, id.lineage)
       .map_error(convert_store_error)
-      .and_then([&](Lineage&& lineage) {
-        return read_visible_manifest(lineage, id).map([&](Manifest&& manifest) {
-          return BackupReader(std::move(lineage), std::move(manifest));
-        });
-      });
+      .and_then([&](Lineage&& lineage) { return open_backup(std::move(lineage), id); });
+}
+
+Result<BackupReader> BackupReader::open_backup(Lineage lineage, const JobId& id) {
+  return read_visible_manifest(lineage, id).map([&](Manifest&& manifest) {
+    return BackupReader(std::move(lineage), std::move(manifest));
+  });
 }
 
 std::unique_ptr<BlockSource> BackupReader::read_contents(Interval blocks) const {
@@ -116,11 +126,12 @@ Result<BackupListing> list_backups(ObjectStore& store, const std::string& id_pre
   });
 }
 
-Result<BackupListing> list_backups(std::span<const Lineage> lineages) {
+Result<BackupListing> list_backups(std::span<const Lineage> lineages,
+                                   const UnreadablePredicate& may_be_unreadable) {
   BackupListing listing;
   for (const Lineage& loaded : lineages) {
     for (const JobId& id : loaded.get_backup_ids()) {
-      if (const Result<> result = add_backup(loaded, id, listing); !result) {
+      if (const Result<> result = add_backup(loaded, id, may_be_unreadable, listing); !result) {
         return tl::unexpected(result.error());
       }
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -22,6 +23,7 @@ class BackupReader {
   // Fails with kFailedPrecondition if the backup's group is not committed. `store` must outlive
   // the reader, which must outlive its sources and must not be moved while they exist.
   static Result<BackupReader> open_backup(ObjectStore& store, const JobId& id);
+  static Result<BackupReader> open_backup(Lineage lineage, const JobId& id);
 
   const Manifest& get_manifest() const { return manifest_; }
   Result<> check_inheritable() const { return lineage_.check_inheritable(manifest_); }
@@ -57,7 +59,12 @@ struct BackupListing {
   std::vector<UnusableBackup> unusable_backups;
 };
 
-Result<BackupListing> list_backups(std::span<const Lineage> lineages);
+// Storage with checksums reports a corrupt object as an outage. This decides whether a backup whose
+// reads give kUnavailable is listed as unusable. Otherwise the listing fails.
+using UnreadablePredicate = std::function<bool(const JobId&)>;
+
+Result<BackupListing> list_backups(std::span<const Lineage> lineages,
+                                   const UnreadablePredicate& may_be_unreadable = {});
 // Lists the backups whose formatted id starts with `id_prefix`, which has no digit of a job number.
 // A lineage's backups ascend by job number.
 Result<BackupListing> list_backups(ObjectStore& store, const std::string& id_prefix = "");

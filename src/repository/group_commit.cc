@@ -7,7 +7,7 @@ namespace {
 
 Result<GroupCommit> read_commit_object(ObjectStore& store, const ObjectInfo& object) {
   return read_object(store, object, kMaxMarkerBytes).and_then([&](const std::string& bytes) {
-    return decode_group_commit(object.id.key.substr(kGroupCommitPrefix.size()), bytes);
+    return decode_group_commit(object.id.key.substr(object.id.key.find('/') + 1), bytes);
   });
 }
 
@@ -80,6 +80,24 @@ Result<> commit_group(ObjectStore& store, const GroupCommit& commit) {
   });
 }
 
+Result<> confirm_group_commit(ObjectStore& store, const GroupCommit& commit) {
+  return store.put_object(std::string(kConfirmationPrefix) + commit.id, encode_group_commit(commit),
+                          0);
+}
+
+Result<bool> is_confirmed_commit_lost(ObjectStore& store, const std::string& commit_id) {
+  const std::string key = format_group_commit_key(commit_id);
+  const Result<bool> is_confirmed = has_object(store, std::string(kConfirmationPrefix) + commit_id);
+  // This read comes second, since a running job may have written both objects after the listing.
+  return is_confirmed.and_then([&](bool) { return has_object(store, key); })
+      .and_then([&](bool exists) -> Result<bool> {
+        if (exists && *is_confirmed) {
+          return make_error(ErrorCode::kUnavailable, "a listing has omitted {}, which exists", key);
+        }
+        return is_confirmed;
+      });
+}
+
 Result<GroupCommit> read_group_commit(ObjectStore& store, const std::string& commit_id) {
   const std::string key = format_group_commit_key(commit_id);
   const Result<std::vector<ObjectInfo>> objects = store.list_objects(key);
@@ -93,22 +111,29 @@ Result<GroupCommit> read_group_commit(ObjectStore& store, const std::string& com
 }
 
 Result<uint64_t> prune_group_commits(ObjectStore& store, const std::string& id_prefix) {
-  const auto objects = store.list_objects(format_group_commit_key(id_prefix));
-  if (!objects) {
-    return tl::unexpected(objects.error());
+  // The copies come first, so that none outlasts its commit.
+  std::vector<ObjectInfo> objects;
+  for (const std::string_view prefix : {kConfirmationPrefix, kGroupCommitPrefix}) {
+    const auto listed = store.list_objects(std::string(prefix) + id_prefix);
+    if (!listed) {
+      return tl::unexpected(listed.error());
+    }
+    objects.insert(objects.end(), listed->begin(), listed->end());
   }
   std::map<std::string, IntervalSet> pruned_jobs;
   uint64_t deleted_count = 0;
-  for (const ObjectInfo& object : *objects) {
-    const Result<> result =
-        read_commit_object(store, object)
-            .and_then([&](const GroupCommit& commit) {
-              return are_members_pruned(store, commit, pruned_jobs);
-            })
-            .and_then([&](bool is_unused) {
-              return is_unused ? store.delete_object(object.id).map([&] { ++deleted_count; })
-                               : Result<>();
-            });
+  for (const ObjectInfo& object : objects) {
+    const Result<> result = read_commit_object(store, object)
+                                .and_then([&](const GroupCommit& commit) {
+                                  return are_members_pruned(store, commit, pruned_jobs);
+                                })
+                                .and_then([&](bool is_unused) {
+                                  return is_unused ? store.delete_object(object.id).map([&] {
+                                    deleted_count +=
+                                        object.id.key.starts_with(kGroupCommitPrefix) ? 1 : 0;
+                                  })
+                                                   : Result<>();
+                                });
     // A foreign, concurrently deleted or locked object must not stop the pruning of the others.
     if (!result && result.error().code != ErrorCode::kCorruption &&
         result.error().code != ErrorCode::kNotFound &&

@@ -11,10 +11,17 @@ namespace steadydisk::repository {
 // their group_commit_id. It can be repeated. An id must never be used with different members.
 Result<> commit_group(ObjectStore& store, const GroupCommit& commit);
 
+// Writes a copy of the stored `commit`, which makes nothing visible. Release 0.3.0 ignores it.
+Result<> confirm_group_commit(ObjectStore& store, const GroupCommit& commit);
+
+// For a commit that a listing lacks: true if its copy shows that it has been stored. Fails with
+// kUnavailable if the commit exists.
+Result<bool> is_confirmed_commit_lost(ObjectStore& store, const std::string& commit_id);
+
 // Fails with kNotFound if the group is not committed.
 Result<GroupCommit> read_group_commit(ObjectStore& store, const std::string& commit_id);
 
-// Deletes the commits whose members have all been pruned, and returns their count.
+// Deletes the commits whose members have all been pruned, with their copies. Returns their count.
 Result<uint64_t> prune_group_commits(ObjectStore& store, const std::string& id_prefix = "");
 
 }  // namespace steadydisk::repository

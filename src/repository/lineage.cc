@@ -15,21 +15,29 @@ Result<std::string> read_object(ObjectStore& store, const ObjectInfo& object, ui
   return store.get_object(object.id, {0, object.size_bytes});
 }
 
-Result<std::vector<Lineage>> Lineage::load_prefix(ObjectStore& store, const std::string& prefix) {
-  return store.list_objects(prefix).map([&](const std::vector<ObjectInfo>& objects) {
-    std::vector<Lineage> lineages;
-    for (const ObjectInfo& object : objects) {
-      if (const std::optional<ObjectName> name = parse_object_key(object.id.key)) {
-        if (lineages.empty() || lineages.back().name_ != name->job.lineage) {
-          lineages.push_back(Lineage(store, name->job.lineage));
-        }
-        LineageObject& entry = lineages.back().objects_[object.id.key];
-        entry.name = *name;
-        entry.versions.push_back(object);
+Result<bool> has_object(ObjectStore& store, const std::string& key) {
+  const Result<std::string> first_byte = store.get_object({key, ""}, {0, 1});
+  if (first_byte || first_byte.error().code == ErrorCode::kCorruption) {  // It may be empty.
+    return true;
+  }
+  return first_byte.error().code == ErrorCode::kNotFound ? Result<bool>(false)
+                                                         : tl::unexpected(first_byte.error());
+}
+
+std::vector<Lineage> Lineage::group_objects(ObjectStore& store,
+                                            const std::vector<ObjectInfo>& objects) {
+  std::vector<Lineage> lineages;
+  for (const ObjectInfo& object : objects) {
+    if (const std::optional<ObjectName> name = parse_object_key(object.id.key)) {
+      if (lineages.empty() || lineages.back().name_ != name->job.lineage) {
+        lineages.push_back(Lineage(store, name->job.lineage));
       }
+      LineageObject& entry = lineages.back().objects_[object.id.key];
+      entry.name = *name;
+      entry.versions.push_back(object);
     }
-    return lineages;
-  });
+  }
+  return lineages;
 }
 
 // Fails with kNotFound if a concurrent prune has replaced a listed tombstone.
@@ -68,7 +76,8 @@ Result<Lineage> Lineage::load_lineage(ObjectStore& store, const std::string& nam
   }
   constexpr int kMaxAttemptCount = 4;
   for (int attempt_index = 0; attempt_index < kMaxAttemptCount; ++attempt_index) {
-    auto lineages = load_prefix(store, fmt::format("{}{}/", kLineagePrefix, name));
+    auto lineages = store.list_objects(fmt::format("{}{}/", kLineagePrefix, name))
+                        .map([&](const auto& objects) { return group_objects(store, objects); });
     if (!lineages) {
       return tl::unexpected(lineages.error());
     }
@@ -85,10 +94,15 @@ Result<Lineage> Lineage::load_lineage(ObjectStore& store, const std::string& nam
 
 Result<std::vector<Lineage>> Lineage::load_lineages(ObjectStore& store,
                                                     const std::string& name_prefix) {
-  Result<std::vector<Lineage>> lineages =
-      load_prefix(store, std::string(kLineagePrefix) + name_prefix);
-  for (size_t index = 0; lineages && index < lineages->size(); ++index) {
-    if (Lineage& lineage = (*lineages)[index]; !lineage.read_tombstones()) {
+  return store.list_objects(std::string(kLineagePrefix) + name_prefix)
+      .and_then([&](const auto& objects) { return load_listed_lineages(store, objects); });
+}
+
+Result<std::vector<Lineage>> Lineage::load_listed_lineages(ObjectStore& store,
+                                                           const std::vector<ObjectInfo>& objects) {
+  std::vector<Lineage> lineages = group_objects(store, objects);
+  for (Lineage& lineage : lineages) {
+    if (!lineage.read_tombstones()) {
       Result<Lineage> reloaded = load_lineage(store, lineage.name_);
       if (!reloaded) {
         return tl::unexpected(reloaded.error());
@@ -120,6 +134,24 @@ Result<Lineage> Lineage::load_for_running_job(ObjectStore& store, const JobId& j
 
 Result<Lineage> Lineage::load_for_new_job(ObjectStore& store, const JobId& job) {
   return load_for_job(store, job, job.number - 1);
+}
+
+std::vector<BackupHeader> Lineage::reveal_locked_backups(uint64_t now_unix_seconds) {
+  std::vector<BackupHeader> headers;
+  for (const auto& [key, object] : objects_) {
+    const JobId& id = object.name.job;
+    if (object.name != ObjectName{id} || !pruned_jobs_.contains(id.number)) {
+      continue;
+    }
+    const Result<Manifest> manifest =
+        read_object(*store_, object.versions.front(), kMaxManifestBytes)
+            .and_then([&](const std::string& bytes) { return decode_manifest(id, bytes); });
+    if (manifest && manifest->header.retain_until_unix_seconds > now_unix_seconds) {
+      pruned_jobs_.erase({id.number, id.number + 1});
+      headers.push_back(manifest->header);
+    }
+  }
+  return headers;
 }
 
 std::vector<JobId> Lineage::get_backup_ids() const {

@@ -12,6 +12,9 @@ namespace steadydisk::repository {
 // Reads a listed object whole. One above `max_bytes` gives kCorruption.
 Result<std::string> read_object(ObjectStore& store, const ObjectInfo& object, uint64_t max_bytes);
 
+// Needs no listing.
+Result<bool> has_object(ObjectStore& store, const std::string& key);
+
 struct LineageObject {
   ObjectName name;
   // Oldest first. Keys are never reused, so the first is the original, and readers use only it.
@@ -37,6 +40,14 @@ class Lineage {
   static Result<Lineage> load_for_new_job(ObjectStore& store, const JobId& job);
   static Result<std::vector<Lineage>> load_lineages(ObjectStore& store,
                                                     const std::string& name_prefix);
+  // `objects` is a listing of `store`.
+  static Result<std::vector<Lineage>> load_listed_lineages(ObjectStore& store,
+                                                           const std::vector<ObjectInfo>& objects);
+
+  // No prune removes a locked backup, but every writer of a bucket can add a tombstone. This makes
+  // the backups visible that are locked after `now_unix_seconds`, and returns their headers. They
+  // include the late manifests of abandoned attempts, so no prune or backup may use the result.
+  std::vector<BackupHeader> reveal_locked_backups(uint64_t now_unix_seconds);
 
   // By key, and thus by ascending job number.
   const std::map<std::string, LineageObject>& get_objects() const { return objects_; }
@@ -75,7 +86,8 @@ class Lineage {
  private:
   Lineage(ObjectStore& store, std::string name) : store_(&store), name_(std::move(name)) {}
 
-  static Result<std::vector<Lineage>> load_prefix(ObjectStore& store, const std::string& prefix);
+  static std::vector<Lineage> group_objects(ObjectStore& store,
+                                            const std::vector<ObjectInfo>& objects);
   static Result<Lineage> load_for_job(ObjectStore& store, const JobId& job, uint64_t max_number);
   Result<> read_tombstones();
   Result<> check_not_pruned(uint64_t job_number) const;

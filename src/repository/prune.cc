@@ -38,7 +38,8 @@ class Pruner {
       // A corrupt or lost manifest must be removable, and a repeated prune must succeed.
       const Result<Manifest> manifest = lineage->read_manifest(number);
       if (!manifest && manifest.error().code != ErrorCode::kCorruption &&
-          !lineage->get_pruned_jobs().contains(number) && !missing_jobs.contains(number)) {
+          !lineage->get_pruned_jobs().contains(number) && !missing_jobs.contains(number) &&
+          !is_removable_unread(number, manifest.error(), now_unix_seconds)) {
         return tl::unexpected(manifest.error());
       }
       if (manifest) {
@@ -114,6 +115,17 @@ class Pruner {
   }
 
  private:
+  bool is_removable_unread(uint64_t number, const Error& error, uint64_t now_unix_seconds) const {
+    if (!options_.removes_unreadable_backups || error.code != ErrorCode::kUnavailable) {
+      return false;
+    }
+    // A bucket without object lock refuses the request.
+    const Result<uint64_t> lock_end =
+        store_.read_lock_end({format_object_key({{job_.lineage, number}}), ""});
+    return lock_end ? *lock_end <= now_unix_seconds
+                    : lock_end.error().code != ErrorCode::kUnavailable;
+  }
+
   Result<Lineage> load_after_removal() const {
     Result<Lineage> lineage = Lineage::load_for_running_job(store_, job_);
     const std::string key =

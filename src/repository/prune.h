@@ -14,6 +14,8 @@ struct PruneOptions {
   // `expected` and the tombstones have every successful backup above this number. The prune assumes
   // that an unlisted job below it is a backup, and so keeps all packs below it.
   uint64_t first_job_number = 0;
+  // Whether a backup whose manifest gives kUnavailable can be removed, unless the store has a lock.
+  bool removes_unreadable_backups = false;
   // Called just before the backups are removed. An error stops the prune.
   std::function<Result<>()> confirm_removal = [] { return Result<>(); };
 };

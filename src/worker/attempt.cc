@@ -16,7 +16,6 @@ namespace {
 
 // Longer than the clock skew that an S3 server tolerates.
 constexpr uint64_t kMarkerLockSeconds = 1800;
-constexpr uint32_t kUnreadablePackFailureCount = 3;
 
 // True if the oldest object that `state` expects is lost, and so is each object before it.
 bool is_lineage_erased(repository::ObjectStore& store, const std::string& name,
@@ -107,8 +106,7 @@ void report_unreadable_pack(Attempt& attempt, const Error& error) {
   if (key_offset == std::string::npos || job.has_prune() || !is_durable(job)) {
     return;
   }
-  if (error.code == ErrorCode::kUnavailable &&
-              attempt.assignment.failure_count() >= kUnreadablePackFailureCount
+  if (error.code == ErrorCode::kUnavailable && attempt.suspects_unreadable_object()
           ? check_marker(attempt.store).has_value()
           : !job.has_verify() && !attempt.result.damaged_backup_ids().empty()) {
     const std::string key = error.message.substr(key_offset + repository::kLineagePrefix.size());

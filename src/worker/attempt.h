@@ -43,6 +43,8 @@ struct Attempt {
     return state == assignment.lineages().end() ? proto::LineageState::default_instance()
                                                 : state->second;
   }
+  // Storage with checksums reports a corrupt object as an outage, but keeps doing so.
+  bool suspects_unreadable_object() const { return assignment.failure_count() >= 3; }
   void add_warning(const std::string& message);
   void add_backup(uint64_t data_bytes) {
     proto::JobTotals& totals = *result.mutable_totals();

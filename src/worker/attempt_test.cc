@@ -11,6 +11,7 @@
 #include "repository/image_fixture.h"
 #include "repository/memory_store_fake.h"
 #include "repository/prune.h"
+#include "worker/lineage_index.h"
 #include "worker/repository_access.h"
 
 namespace steadydisk::worker {
@@ -63,6 +64,21 @@ class AttemptTest : public testing::Test {
   proto::JobResult verify_volume() {
     assignment_.clear_job();
     assignment_.mutable_job()->mutable_verify()->mutable_selection()->set_volume("disk");
+    return run_attempt();
+  }
+  proto::JobResult list_shard() {
+    assignment_.clear_job();
+    assignment_.mutable_job()->mutable_list()->set_first_shard(
+        std::stoi(lineage_.substr(0, 2), nullptr, 16));
+    return run_attempt();
+  }
+  proto::JobResult restore_backup(const std::string& id) {
+    assignment_.clear_job();
+    proto::BackupSelection& source =
+        *assignment_.mutable_job()->mutable_restore()->mutable_source();
+    source.set_volume("disk");
+    source.set_snapshot("s3");
+    source.set_id(id);
     return run_attempt();
   }
   proto::LineageState& get_state() { return (*assignment_.mutable_lineages())[lineage_]; }
@@ -309,6 +325,84 @@ TEST_F(AttemptTest, VerificationReportsALostGroupCommit) {
   // Without a successor, it looks like a backup that is still running.
   ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {3}, 0));
   EXPECT_THAT(verify_volume().warnings(), ElementsAre(HasSubstr("'disk@s2' cannot be restored")));
+}
+
+TEST_F(AttemptTest, VerificationReportsALostCommitByItsConfirmationUntilAPruneDeletesThat) {
+  ASSERT_TRUE(repository::confirm_group_commit(store_, {"2", {{lineage_, 2}}}));
+  ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {3}, 0));
+  store_.is_unlisted = [](const std::string& key) { return key == "groups/2"; };
+  EXPECT_THAT(verify_volume().error(), HasSubstr("has omitted"));
+  store_.objects.erase("groups/2");
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/2"));
+  assign_prune(proto::JobAssignment::REMOVE);
+  get_state().add_removed_job_numbers(2);
+  EXPECT_EQ(run_attempt().error(), "");
+  EXPECT_FALSE(store_.objects.contains("confirmations/2"));
+}
+
+TEST_F(AttemptTest, ListingOfAShardFailsIfItOmitsOrTruncatesAnIndexedLineage) {
+  const std::string erased = make_lineage_name("disk", 1, 2);
+  ASSERT_TRUE(index_lineage(store_, erased));
+  ASSERT_TRUE(index_lineage(store_, lineage_));
+  store_.objects.erase("lineages/" + erased + "/end");
+  const auto objects = store_.objects;
+  for (const auto& [first_omitted_key, contents] : objects) {
+    store_.is_unlisted = [first = first_omitted_key](const auto& key) { return key >= first; };
+    EXPECT_EQ(list_shard().error_code() != 0, first_omitted_key < "m") << first_omitted_key;
+  }
+  store_.is_unlisted = nullptr;
+  store_.unreadable_key = fmt::format("index/{}-0", lineage_.substr(0, 2));
+  EXPECT_EQ(list_shard().page().backups_size(), 3);
+}
+
+TEST_F(AttemptTest, IndexGetsOneEntryAndAnotherIfAConcurrentJobHasReplacedIt) {
+  const std::string key_prefix = fmt::format("index/{}-", lineage_.substr(0, 2));
+  ASSERT_TRUE(index_lineage(store_, lineage_));
+  store_.objects.at(key_prefix + "0").replace(0, lineage_.size(), make_lineage_name("disk", 1, 2));
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(index_lineage(store_, lineage_));
+    EXPECT_THAT(store_.objects.at(key_prefix + "1"), HasSubstr(lineage_));
+    EXPECT_FALSE(store_.objects.contains(key_prefix + "2"));
+  }
+}
+
+TEST_F(AttemptTest, UnreadableManifestBlocksNeitherAListingNorACommandWithAnId) {
+  store_.unreadable_key = get_manifest_key(1);
+  const proto::BackupPage page = list_shard().page();
+  EXPECT_EQ(page.backups_size(), 2);
+  EXPECT_THAT(page.unusable_backups(),
+              ElementsAre(testing::Property(&proto::BackupInfo::id, lineage_ + "/1")));
+  EXPECT_EQ(restore_backup(lineage_ + "/3").error(), "");
+  EXPECT_EQ(get_job_status(restore_backup("")).error().code, ErrorCode::kUnavailable);
+
+  assignment_.set_failure_count(3);
+  EXPECT_THAT(restore_backup("").error(), HasSubstr("--id " + lineage_ + "/3"));
+  EXPECT_THAT(verify_volume().error(), HasSubstr("cannot read"));
+  assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
+  EXPECT_THAT(run_attempt().error(), HasSubstr("cannot read"));
+  assign_prune(proto::JobAssignment::SELECT_AND_REMOVE).add_removals()->set_id(lineage_ + "/1");
+  EXPECT_EQ(run_attempt().totals().backup_count(), 1);
+  EXPECT_EQ(verify_volume().totals().backup_count(), 2);
+}
+
+TEST_F(AttemptTest, IdRestoresABackupBehindATombstoneOnlyIfItIsLocked) {
+  const repository::ObjectName tombstone{{lineage_, 4}, repository::ObjectKind::kTombstone};
+  store_.objects[format_object_key(tombstone)] = repository::encode_tombstone(tombstone, {{3, 4}});
+  EXPECT_THAT(restore_backup(lineage_ + "/3").error(), HasSubstr("no backup"));
+  std::string& bytes = store_.objects.at(get_manifest_key(3));
+  repository::Manifest manifest = repository::decode_manifest({lineage_, 3}, bytes).value();
+  manifest.header.retain_until_unix_seconds = 1;
+  for (repository::Layer& layer : manifest.layers) {
+    for (repository::PackReference& pack : layer) {
+      pack.retain_until_unix_seconds = 1;
+    }
+  }
+  bytes = repository::encode_manifest(manifest);
+  EXPECT_EQ(restore_backup(lineage_ + "/3").error(), "");
+  const auto has_id = HasSubstr("--id " + lineage_ + "/3");
+  EXPECT_THAT(verify_volume().warnings(), ElementsAre(has_id));
+  EXPECT_THAT(list_shard().page().unusable_backups(),
+              ElementsAre(testing::Property(&proto::BackupInfo::error, has_id)));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "repository/backup_writer.h"
 #include "repository/group_commit.h"
 #include "worker/attempt.h"
+#include "worker/lineage_index.h"
 #include "worker/stream_conversion.h"
 
 namespace steadydisk::worker {
@@ -142,9 +143,15 @@ void report_unusable_bases(Attempt& attempt, int first_index) {
   }
 }
 
-}  // namespace
+Result<> index_lineages(Attempt& attempt) {
+  Result<> result;
+  for (const proto::JobVolume& volume : attempt.get_job().volumes()) {
+    result = result.and_then([&] { return index_lineage(attempt.store, volume.lineage()); });
+  }
+  return result;
+}
 
-Result<> run_backup(Attempt& attempt) {
+Result<> back_up_volumes(Attempt& attempt) {
   return attempt.access_cluster([&](const backup::Environment& environment) {
     const int volume_count = attempt.get_job().volumes_size();
     repository::GroupCommit commit;
@@ -164,12 +171,22 @@ Result<> run_backup(Attempt& attempt) {
       return result;
     }
     // This attempt has written or checked each object, so a missing one is probably only unlisted.
-    return repository::commit_group(attempt.store, commit).map_error([](Error error) {
-      if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruption) {
-        error.code = ErrorCode::kUnavailable;
-      }
-      return error;
-    });
+    return repository::commit_group(attempt.store, commit)
+        .map_error([](Error error) {
+          if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruption) {
+            error.code = ErrorCode::kUnavailable;
+          }
+          return error;
+        })
+        .and_then([&] { return repository::confirm_group_commit(attempt.store, commit); });
+  });
+}
+
+}  // namespace
+
+Result<> run_backup(Attempt& attempt) {
+  return index_lineages(attempt).and_then([&] { return back_up_volumes(attempt); }).and_then([&] {
+    return index_lineages(attempt);
   });
 }
 

@@ -40,10 +40,33 @@ BackupListing filter_backups(BackupListing listing, const proto::BackupSelection
   return listing;
 }
 
-Result<BackupListing> select_backups(repository::ObjectStore& store,
-                                     const proto::BackupSelection& selection, uint32_t shard) {
-  return repository::list_backups(store, make_id_prefix(selection, shard))
-      .map([&](BackupListing listing) { return filter_backups(std::move(listing), selection); });
+bool has_usable_copy(const repository::BackupHeader& header,
+                     const repository::BackupListing& listing) {
+  return std::ranges::any_of(listing.backups, [&](const repository::BackupHeader& other) {
+    return other.id.lineage == header.id.lineage &&
+           other.snapshot.identity == header.snapshot.identity;
+  });
+}
+
+std::vector<UnusableBackup> list_hidden_backups(const std::vector<repository::Lineage>& lineages,
+                                                const BackupListing& listing,
+                                                uint64_t now_unix_seconds) {
+  std::vector<UnusableBackup> hidden;
+  for (repository::Lineage lineage : lineages) {
+    for (const BackupHeader& header : lineage.reveal_locked_backups(now_unix_seconds)) {
+      if (!has_usable_copy(header, listing) &&
+          repository::read_visible_manifest(lineage, header.id)) {
+        hidden.push_back(
+            {header.id,
+             {ErrorCode::kNotFound,
+              fmt::format("a tombstone hides the locked backup of '{}@{}'; restore it with --id {}",
+                          header.snapshot.volume, header.snapshot.name,
+                          repository::format_job_id(header.id))},
+             header});
+      }
+    }
+  }
+  return hidden;
 }
 
 void add_unlisted_ids(const std::vector<repository::Lineage>& lineages,

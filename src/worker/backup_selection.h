@@ -7,20 +7,24 @@
 #include "control/jobs.pb.h"
 #include "repository/backup_reader.h"
 
-// Every function that takes a store blocks.
 namespace steadydisk::worker {
 
 bool is_selected(const proto::BackupSelection& selection, const repository::BackupHeader& header);
 // A member of a group's backup that is still running, or was interrupted.
 bool is_uncommitted(const repository::UnusableBackup& backup);
 
-// Omits the backups that `selection` does not match.
+// Omits the backups that `selection` does not match. An unreadable manifest matches any snapshot.
 repository::BackupListing filter_backups(repository::BackupListing listing,
                                          const proto::BackupSelection& selection);
-// `shard` counts only if is_sharded(selection). An unreadable manifest matches any snapshot.
-Result<repository::BackupListing> select_backups(repository::ObjectStore& store,
-                                                 const proto::BackupSelection& selection,
-                                                 uint32_t shard = 0);
+
+// Blocks. The locked backups that a tombstone hides, and of whose snapshot `listing` has no other
+// backup.
+std::vector<repository::UnusableBackup> list_hidden_backups(
+    const std::vector<repository::Lineage>& lineages, const repository::BackupListing& listing,
+    uint64_t now_unix_seconds);
+
+bool has_usable_copy(const repository::BackupHeader& header,
+                     const repository::BackupListing& listing);
 
 // Adds the ids of the backups that a tombstone has kept, and that are not listed.
 void add_unlisted_ids(const std::vector<repository::Lineage>& lineages, std::set<std::string>& ids);

@@ -7,6 +7,8 @@
 #include "control/job_description.h"
 #include "worker/attempt.h"
 #include "worker/backup_selection.h"
+#include "worker/lineage_index.h"
+#include "worker/repository_access.h"
 
 namespace steadydisk::worker {
 namespace {
@@ -32,16 +34,21 @@ void fill_info(const repository::BackupHeader& header, proto::BackupInfo& info) 
   info.set_locked_until_unix_seconds(static_cast<int64_t>(header.retain_until_unix_seconds));
 }
 
-// Includes the backups whose manifest is lost, as unusable ones without a header.
+// Includes the backups whose manifest is lost or unreadable, as unusable ones without a header.
 Result<repository::BackupListing> list_known_backups(
-    const std::vector<repository::Lineage>& lineages) {
-  Result<repository::BackupListing> listing = repository::list_backups(lineages);
+    const Attempt& attempt, const std::vector<repository::Lineage>& lineages) {
+  Result<repository::BackupListing> listing = repository::list_backups(
+      lineages, [&](const repository::JobId&) { return check_marker(attempt.store).has_value(); });
+  if (listing) {
+    for (auto& hidden : list_hidden_backups(lineages, *listing, attempt.start_unix_seconds)) {
+      listing->unusable_backups.push_back(std::move(hidden));
+    }
+  }
   std::set<std::string> unlisted_ids;
   add_unlisted_ids(lineages, unlisted_ids);
   for (auto id = unlisted_ids.begin(); listing && id != unlisted_ids.end(); ++id) {
     const auto [name, number] = split_backup_id(*id);
-    const Result<> pruned =
-        repository::Lineage::confirm_pruned(lineages.front().get_store(), {name, number});
+    const Result<> pruned = repository::Lineage::confirm_pruned(attempt.store, {name, number});
     if (!pruned && pruned.error().code != ErrorCode::kCorruption) {
       return tl::unexpected(pruned.error());
     }
@@ -65,12 +72,12 @@ Result<> run_listing(Attempt& attempt) {
       page.set_next_shard(shard);
       break;
     }
-    auto listing = repository::Lineage::load_lineages(attempt.store,
-                                                      make_id_prefix(request.selection(), shard))
-                       .and_then(list_known_backups)
-                       .map([&](repository::BackupListing all) {
-                         return filter_backups(std::move(all), request.selection());
-                       });
+    auto listing =
+        load_indexed_lineages(attempt.store, make_id_prefix(request.selection(), shard))
+            .and_then([&](const auto& lineages) { return list_known_backups(attempt, lineages); })
+            .map([&](repository::BackupListing all) {
+              return filter_backups(std::move(all), request.selection());
+            });
     if (!listing) {
       return tl::unexpected(listing.error());
     }

@@ -36,23 +36,27 @@ ExpectedJobs get_expected_jobs(const Attempt& attempt, const proto::JobVolume& v
   return expected;
 }
 
+bool has_only_ids(const proto::PruneJob& prune) {
+  return !prune.has_keep_count() && !prune.removals().empty() &&
+         std::ranges::none_of(prune.removals(),
+                              [](const auto& removal) { return removal.id().empty(); });
+}
+
 // An id needs no complete listing, so it can name a job whose objects are lost.
 Result<> add_missing_jobs(const Attempt& attempt, const proto::JobVolume& volume,
                           const Lineage& lineage, std::set<uint64_t>& numbers) {
   const ExpectedJobs expected = get_expected_jobs(attempt, volume);
   const IntervalSet missing = lineage.find_missing_jobs(expected);
   const proto::PruneJob& prune = attempt.get_job().prune();
-  bool has_only_ids = !prune.has_keep_count() && !prune.removals().empty();
   for (const proto::BackupSelection& removal : prune.removals()) {
-    has_only_ids = has_only_ids && !removal.id().empty();
     const auto [name, number] = split_backup_id(removal.id());
     if (name == volume.lineage() && missing.contains(number)) {
       numbers.insert(number);
     }
   }
-  return has_only_ids ? Result<>()
-                      : repository::check_listing(lineage, {volume.lineage(), volume.job_number()},
-                                                  expected);
+  return has_only_ids(prune) ? Result<>()
+                             : repository::check_listing(
+                                   lineage, {volume.lineage(), volume.job_number()}, expected);
 }
 
 Result<> add_listed_backups(Attempt& attempt, const proto::JobVolume& volume,
@@ -135,13 +139,19 @@ Result<std::set<uint64_t>> select_job_numbers(Attempt& attempt, const proto::Job
                                               ExpectedJobs& listed_jobs) {
   const Result<Lineage> lineage =
       Lineage::load_for_new_job(attempt.store, {volume.lineage(), volume.job_number()});
+  const proto::PruneJob& prune = attempt.get_job().prune();
+  const auto is_named = [&](const JobId& id) {
+    return has_only_ids(prune) &&
+           std::ranges::count(prune.removals(), repository::format_job_id(id),
+                              &proto::BackupSelection::id) > 0;
+  };
   std::set<uint64_t> numbers;
   const Result<BackupListing> listing =
       lineage
           .and_then([&](const Lineage& loaded) {
             return add_missing_jobs(attempt, volume, loaded, numbers);
           })
-          .and_then([&] { return repository::list_backups(std::span(&*lineage, 1)); });
+          .and_then([&] { return repository::list_backups(std::span(&*lineage, 1), is_named); });
   if (!listing) {
     return tl::unexpected(listing.error());
   }
@@ -155,7 +165,7 @@ Result<std::set<uint64_t>> select_job_numbers(Attempt& attempt, const proto::Job
   report_unexpected_backups(attempt, volume, *listing);
   const BackupListing older =
       omit_newer_backups(*listing, attempt.get_lineage_state(volume.lineage()));
-  return check_names_match(attempt.get_job().prune(), older)
+  return check_names_match(prune, older)
       .and_then([&] { return add_failed_members(attempt, volume, older, numbers); })
       .and_then([&] { return add_listed_backups(attempt, volume, *listing, numbers); })
       .map([&] { return numbers; });
@@ -195,7 +205,7 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
   repository::PruneOptions options{
       get_expected_jobs(attempt, volume),
       attempt.get_lineage_state(volume.lineage()).first_tracked_job_number(),
-      [&] { return attempt.check_not_cancelled(); }};
+      has_only_ids(attempt.get_job().prune()), [&] { return attempt.check_not_cancelled(); }};
   std::ranges::copy(removal.listed_jobs.backup_numbers,
                     std::back_inserter(options.expected.backup_numbers));
   options.expected.prune_number =

@@ -10,12 +10,14 @@
 #include <utility>
 
 #include "config/setting_table.h"
+#include "repository/lineage.h"
 #include "repository/objects/directory_store.h"
 #include "repository/objects/s3_store.h"
 
 namespace steadydisk::worker {
 namespace {
 
+using repository::has_object;
 using repository::ObjectStore;
 
 constexpr const char* kMarkerKey = "steadydisk-repository";
@@ -80,15 +82,6 @@ Result<std::unique_ptr<ObjectStore>> open_bucket(const proto::Repository& reposi
   return load_credentials(directory / (repository.name() + ".toml"), config).and_then([&] {
     return repository::make_s3_store(config, bucket_and_root.second);
   });
-}
-
-Result<bool> has_object(ObjectStore& store, const std::string& key) {
-  const Result<std::string> first_byte = store.get_object({key, ""}, {0, 1});
-  if (first_byte || first_byte.error().code == ErrorCode::kCorruption) {  // It may be empty.
-    return true;
-  }
-  return first_byte.error().code == ErrorCode::kNotFound ? Result<bool>(false)
-                                                         : tl::unexpected(first_byte.error());
 }
 
 // Some servers accept the headers of a lock, and ignore them.

@@ -2,9 +2,11 @@
 
 #include "backup/snapshot_reader.h"
 #include "backup/stream_import.h"
+#include "control/job_description.h"
 #include "repository/read_ahead_source.h"
 #include "worker/attempt.h"
 #include "worker/backup_selection.h"
+#include "worker/repository_access.h"
 #include "worker/stream_conversion.h"
 
 namespace steadydisk::worker {
@@ -12,13 +14,27 @@ namespace {
 
 using repository::BackupReader;
 
-Result<BackupReader> open_source(repository::ObjectStore& store, const proto::RestoreJob& job) {
+Result<BackupReader> open_source(const Attempt& attempt) {
+  const proto::RestoreJob& job = attempt.get_job().restore();
   const proto::BackupSelection& source = job.source();
+  auto lineages = repository::Lineage::load_lineages(attempt.store, make_id_prefix(source, 0));
+  if (!lineages) {
+    return tl::unexpected(lineages.error());
+  }
+  if (!source.id().empty() && !lineages->empty()) {
+    lineages->front().reveal_locked_backups(attempt.start_unix_seconds);
+  }
+  const auto may_be_unreadable = [&](const repository::JobId& id) {
+    return source.id().empty()
+               ? attempt.suspects_unreadable_object() && check_marker(attempt.store).has_value()
+               : source.id() != repository::format_job_id(id);
+  };
   const auto is_other_snapshot = [&](const repository::BackupHeader& header) {
     return !job.identity().empty() && header.snapshot.identity != job.identity();
   };
-  return select_backups(store, source)
-      .and_then([&](repository::BackupListing listing) -> Result<BackupReader> {
+  return repository::list_backups(*lineages, may_be_unreadable)
+      .and_then([&](repository::BackupListing all_backups) -> Result<BackupReader> {
+        repository::BackupListing listing = filter_backups(std::move(all_backups), source);
         std::erase_if(listing.backups, is_other_snapshot);
         std::erase_if(listing.unusable_backups, [&](const repository::UnusableBackup& backup) {
           return backup.header && is_other_snapshot(*backup.header);
@@ -36,7 +52,9 @@ Result<BackupReader> open_source(repository::ObjectStore& store, const proto::Re
           }
         }
         return check_single_snapshot(listing, source).and_then([&] {
-          return BackupReader::open_backup(store, listing.backups.back().id);
+          const repository::JobId& id = listing.backups.back().id;
+          return source.id().empty() ? BackupReader::open_backup(attempt.store, id)
+                                     : BackupReader::open_backup(std::move(lineages->front()), id);
         });
       });
 }
@@ -87,12 +105,11 @@ Result<> import_backup(Attempt& attempt, const backup::Environment& environment,
 }  // namespace
 
 Result<> run_restore(Attempt& attempt) {
-  return open_source(attempt.store, attempt.get_job().restore())
-      .and_then([&](const BackupReader& reader) {
-        return attempt.access_cluster([&](const backup::Environment& environment) {
-          return import_backup(attempt, environment, reader);
-        });
-      });
+  return open_source(attempt).and_then([&](const BackupReader& reader) {
+    return attempt.access_cluster([&](const backup::Environment& environment) {
+      return import_backup(attempt, environment, reader);
+    });
+  });
 }
 
 }  // namespace steadydisk::worker

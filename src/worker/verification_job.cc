@@ -9,8 +9,10 @@
 
 #include "backup/stream_cipher.h"
 #include "control/job_description.h"
+#include "repository/group_commit.h"
 #include "worker/attempt.h"
 #include "worker/backup_selection.h"
+#include "worker/lineage_index.h"
 #include "worker/shared_damage.h"
 #include "worker/stream_conversion.h"
 
@@ -67,13 +69,18 @@ std::set<std::string> list_succeeded_ids(const Attempt& attempt) {
   return ids;
 }
 
-// Tells a lost commit from that of a running or interrupted job, as far as that is possible.
-// Only a successful backup becomes a base. The identity does not suffice, since a retry has it too.
+// Tells a lost commit from that of a running or interrupted job. Release 0.3.0 confirms no commit,
+// but only a successful backup becomes a base. The identity does not suffice, since a retry has it.
 Result<bool> is_commit_lost(const repository::BackupHeader& header,
                             const repository::BackupListing& listing,
                             const std::vector<repository::Lineage>& lineages) {
   const auto lineage =
       std::ranges::find(lineages, header.id.lineage, &repository::Lineage::get_name);
+  if (Result<bool> is_lost =
+          repository::is_confirmed_commit_lost(lineage->get_store(), header.group_commit_id);
+      !is_lost || *is_lost) {
+    return is_lost;
+  }
   for (const repository::BackupHeader& other : listing.backups) {
     if (other.id.lineage != header.id.lineage || other.id.number <= header.id.number ||
         other.base_identity != header.snapshot.identity) {
@@ -93,21 +100,13 @@ Result<bool> is_commit_lost(const repository::BackupHeader& header,
   return false;
 }
 
-bool has_usable_copy(const repository::BackupHeader& header,
-                     const repository::BackupListing& listing) {
-  return std::ranges::any_of(listing.backups, [&](const repository::BackupHeader& other) {
-    return other.id.lineage == header.id.lineage &&
-           other.snapshot.identity == header.snapshot.identity;
-  });
-}
-
 }  // namespace
 
 // It continues after damage, so that the manager learns of each base that it must not use.
 Result<> run_verification(Attempt& attempt) {
   const proto::VerifyJob& job = attempt.get_job().verify();
-  const auto lineages = repository::Lineage::load_lineages(
-      attempt.store, make_id_prefix(job.selection(), job.shard()));
+  const auto lineages =
+      load_indexed_lineages(attempt.store, make_id_prefix(job.selection(), job.shard()));
   const auto all_backups =
       lineages.and_then([](const auto& loaded) { return repository::list_backups(loaded); });
   if (!all_backups) {
@@ -160,6 +159,12 @@ Result<> run_verification(Attempt& attempt) {
       attempt.add_warning(fmt::format(
           "'{}@{}' cannot be restored, because its job has not finished or an object is lost: {}",
           header.snapshot.volume, header.snapshot.name, backup.error.message));
+    }
+  }
+  for (const repository::UnusableBackup& backup :
+       list_hidden_backups(*lineages, *all_backups, attempt.start_unix_seconds)) {
+    if (backup.header && is_selected(job.selection(), *backup.header)) {
+      attempt.add_warning(backup.error.message);
     }
   }
   for (const std::string& id : missing_ids) {

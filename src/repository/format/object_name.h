@@ -10,10 +10,12 @@
 // The keys of a repository:
 //   lineages/LINEAGE/JOB_NUMBER-INDEX.{pack,manifest,tombstone}
 //   groups/GROUP_COMMIT_ID
+//   confirmations/GROUP_COMMIT_ID
 namespace steadydisk::repository {
 
 inline constexpr std::string_view kLineagePrefix = "lineages/";
 inline constexpr std::string_view kGroupCommitPrefix = "groups/";
+inline constexpr std::string_view kConfirmationPrefix = "confirmations/";
 
 // A lineage or a group commit id has 1 to 64 characters from [a-z0-9_-].
 bool is_valid_identifier(std::string_view identifier);
