@@ -14,5 +14,5 @@ link in place of a lineage's directory, and fails on a dangling one.
 **Test.** `test_group_recovers_from_lost_bases_and_its_partial_restore_fails` and
 `DirectoryStoreTest.ListsWhatItHasWrittenThroughALink`.
 
-**Cost and limits.** The listing takes twice as long. A new cluster has nothing to compare it with, so a volume that
-both listings omit is still missed. The command also fails for a snapshot that only some of a group's volumes ever had.
+**Cost and limits.** The listing takes twice as long. For a volume that both listings omit, see
+bug-repeated-short-listing.md. The command also fails for a snapshot that only some of a group's volumes ever had.

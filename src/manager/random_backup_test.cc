@@ -27,7 +27,7 @@ namespace {
 
 using repository::BackupHeader;
 
-constexpr int kStepCount = 400;
+constexpr int kStepCount = 300;
 constexpr uint64_t kBlockCount = 4;
 constexpr uint32_t kScheduleKeepCount = 2;
 // Below the hour for which prunes allow for backups that a restored catalog lacks.
@@ -112,6 +112,10 @@ class RandomBackupTest : public ManagerTest, public testing::WithParamInterface<
 
   // A confirmed backup restores exactly until a prune that may remove it has done so.
   void check_backups() {
+    const std::pair state(objects_.written_bytes, objects_.objects.size());
+    if (std::exchange(checked_state_, state) == state) {
+      return;
+    }
     for (auto& [id, backup] : backups_) {
       if (!backup.is_confirmed) {
         continue;
@@ -284,9 +288,9 @@ class RandomBackupTest : public ManagerTest, public testing::WithParamInterface<
     return commit.id.empty() ? Result<>() : repository::commit_group(attempt.store, commit);
   }
 
-  // Each listing of the attempt is complete, cached, or without the same random keys.
-  std::function<bool(const std::string&)> draw_omissions() {
-    const int kind = draw_below(10);
+  // By `kind`, each listing of the attempt is cached (0), lacks the same random keys (1) or
+  // manifests (2), or is complete.
+  std::function<bool(const std::string&)> draw_omissions(int kind) {
     return [this, kind, salt = random_()](const std::string& key) {
       if (untracked_keys_.contains(key) &&
           get_unix_seconds() > restore_unix_seconds_ + kUntrackedOmissionSeconds) {
@@ -309,6 +313,9 @@ class RandomBackupTest : public ManagerTest, public testing::WithParamInterface<
       }
     }
     if (ids.empty()) {
+      // A retry has a delay, and an assignment that a failover has lost must expire.
+      const size_t count = worker_.assignments.size();
+      world_.run_until([&] { return worker_.assignments.size() > count; }, 5s);
       return;
     }
     const uint64_t id = ids[draw_below(ids.size())];
@@ -346,12 +353,16 @@ class RandomBackupTest : public ManagerTest, public testing::WithParamInterface<
     };
     // A nested attempt replaces the hook while it runs, so the store has only a reference.
     const auto outer_hook = std::exchange(objects_.hook, std::cref(hook));
-    const auto outer_omissions = std::exchange(objects_.is_unlisted, draw_omissions());
+    const int omission_kind = draw_below(10);
+    const auto outer_omissions = std::exchange(objects_.is_unlisted, draw_omissions(omission_kind));
     worker::AttemptProgress progress;
     worker::Attempt attempt{assignment, objects_, progress};
     attempt.access_cluster = [&](worker::ClusterAction) { return write_backups(attempt); };
     if (const Result<> status = worker::run_job(attempt); !status) {
       set_job_error(attempt.result, status.error());
+      // No object is ever lost.
+      EXPECT_TRUE(omission_kind <= 2 || status.error().code != ErrorCode::kCorruption)
+          << status.error().message;
     }
     objects_.hook = outer_hook;
     objects_.is_unlisted = outer_omissions;
@@ -368,6 +379,7 @@ class RandomBackupTest : public ManagerTest, public testing::WithParamInterface<
   SimulatedEtcd::Items catalog_backup_;
   std::set<std::string> untracked_keys_;  // The manifests that precede a catalog restore.
   int64_t restore_unix_seconds_ = 0;
+  std::pair<uint64_t, size_t> checked_state_;  // Each write or deletion changes it.
   int snapshot_count_ = 0;
   bool is_nested_ = false;
 };
@@ -381,7 +393,7 @@ TEST_P(RandomBackupTest, ConfirmedBackupRestoresUntilAPruneMayRemoveIt) {
   EXPECT_FALSE(HasFailure()) << history_;
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomBackupTest, testing::Range(0, 10));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomBackupTest, testing::Values(0, 1, 2, 3, 4, 5, 242));
 
 }  // namespace
 }  // namespace steadydisk

@@ -248,7 +248,13 @@ Result<> confirm_backup(ObjectStore& store, const BackupRequest& request, const 
   const Result<Manifest> stored =
       Lineage::load_for_running_job(store, id).and_then([&](const Lineage& lineage) {
         return read_base_layers(lineage, request).and_then([&](const std::vector<Layer>&) {
-          return lineage.read_complete_manifest(id.number);
+          // This job has just written its objects, so a missing one is probably only unlisted.
+          return lineage.read_complete_manifest(id.number).map_error([](Error error) {
+            if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruption) {
+              error.code = ErrorCode::kUnavailable;
+            }
+            return error;
+          });
         });
       });
   if (!stored) {

@@ -355,6 +355,13 @@ TEST_F(AttemptTest, ListingOfAShardFailsIfItOmitsOrTruncatesAnIndexedLineage) {
   EXPECT_EQ(list_shard().page().backups_size(), 3);
 }
 
+TEST_F(AttemptTest, FullBackupThatItsOwnListingOmitsHasATransientError) {
+  store_.is_unlisted = [&](const std::string& key) { return key == get_manifest_key(4); };
+  const auto written =
+      write_image(store_, repository::make_request({lineage_, 4}, 0, 2), {}, {9, 4});
+  EXPECT_EQ(written.error().code, ErrorCode::kUnavailable);
+}
+
 TEST_F(AttemptTest, IndexGetsOneEntryAndAnotherIfAConcurrentJobHasReplacedIt) {
   const std::string key_prefix = fmt::format("index/{}-", lineage_.substr(0, 2));
   ASSERT_TRUE(index_lineage(store_, lineage_));

@@ -189,8 +189,10 @@ void update_lineage(JobContext& context, const proto::Job& job, const proto::Job
     record_failed_backup(lineage, volume.job_number());
     context.repositories.save_lineage(lineage);
   }
+  // The attempt's own objects are no sign of another catalog. A new offset would make the backups
+  // that follow a waiting prune's request count as older than it.
   if (const auto highest = result.highest_job_numbers().find(volume.lineage());
-      highest != result.highest_job_numbers().end() && highest->second >= volume.job_number()) {
+      highest != result.highest_job_numbers().end() && highest->second > volume.job_number()) {
     lineage.set_job_number_offset(std::min(highest->second, kMaxJobNumberOffset));
     restart_tracking(lineage, context.leader.get_unix_seconds());
     context.repositories.save_lineage(lineage);
