@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -58,10 +57,6 @@ struct BackupListing {
   // Damaged, uncommitted, or from a newer release. A prune removes them only if it names them.
   std::vector<UnusableBackup> unusable_backups;
 };
-
-// Storage with checksums reports a corrupt object as an outage. This decides whether a backup whose
-// reads give kUnavailable is listed as unusable. Otherwise the listing fails.
-using UnreadablePredicate = std::function<bool(const JobId&)>;
 
 Result<BackupListing> list_backups(std::span<const Lineage> lineages,
                                    const UnreadablePredicate& may_be_unreadable = {});

@@ -41,7 +41,7 @@ std::vector<Lineage> Lineage::group_objects(ObjectStore& store,
 }
 
 // Fails with kNotFound if a concurrent prune has replaced a listed tombstone.
-Result<> Lineage::read_tombstones() {
+Result<> Lineage::read_tombstones(const UnreadablePredicate& may_be_unreadable) {
   for (const auto& [key, object] : objects_) {
     const ObjectName& name = object.name;
     if (name.kind != ObjectKind::kTombstone || name.is_partial) {
@@ -60,7 +60,9 @@ Result<> Lineage::read_tombstones() {
       for (const Interval interval : jobs->get_intervals()) {
         pruned_jobs_.insert(interval);
       }
-    } else if (jobs.error().code == ErrorCode::kCorruption) {
+    } else if (jobs.error().code == ErrorCode::kCorruption ||
+               (jobs.error().code == ErrorCode::kUnavailable && may_be_unreadable &&
+                may_be_unreadable(name.job))) {
       tombstone_status_ = make_error(ErrorCode::kCorruption, "{}; a prune replaces this tombstone",
                                      jobs.error().message);
     } else {
@@ -70,7 +72,8 @@ Result<> Lineage::read_tombstones() {
   return {};
 }
 
-Result<Lineage> Lineage::load_lineage(ObjectStore& store, const std::string& name) {
+Result<Lineage> Lineage::load_lineage(ObjectStore& store, const std::string& name,
+                                      const UnreadablePredicate& may_be_unreadable) {
   if (!is_valid_identifier(name)) {
     return make_error(ErrorCode::kInvalidArgument, "lineage='{}' is invalid", absl::CEscape(name));
   }
@@ -82,7 +85,7 @@ Result<Lineage> Lineage::load_lineage(ObjectStore& store, const std::string& nam
       return tl::unexpected(lineages.error());
     }
     Lineage lineage = lineages->empty() ? Lineage(store, name) : std::move(lineages->front());
-    const Result<> result = lineage.read_tombstones();
+    const Result<> result = lineage.read_tombstones(may_be_unreadable);
     if (result || result.error().code != ErrorCode::kNotFound) {
       return result.map([&] { return std::move(lineage); });
     }
@@ -93,17 +96,21 @@ Result<Lineage> Lineage::load_lineage(ObjectStore& store, const std::string& nam
 }
 
 Result<std::vector<Lineage>> Lineage::load_lineages(ObjectStore& store,
-                                                    const std::string& name_prefix) {
+                                                    const std::string& name_prefix,
+                                                    const UnreadablePredicate& may_be_unreadable) {
   return store.list_objects(std::string(kLineagePrefix) + name_prefix)
-      .and_then([&](const auto& objects) { return load_listed_lineages(store, objects); });
+      .and_then([&](const auto& objects) {
+        return load_listed_lineages(store, objects, may_be_unreadable);
+      });
 }
 
-Result<std::vector<Lineage>> Lineage::load_listed_lineages(ObjectStore& store,
-                                                           const std::vector<ObjectInfo>& objects) {
+Result<std::vector<Lineage>> Lineage::load_listed_lineages(
+    ObjectStore& store, const std::vector<ObjectInfo>& objects,
+    const UnreadablePredicate& may_be_unreadable) {
   std::vector<Lineage> lineages = group_objects(store, objects);
   for (Lineage& lineage : lineages) {
-    if (!lineage.read_tombstones()) {
-      Result<Lineage> reloaded = load_lineage(store, lineage.name_);
+    if (!lineage.read_tombstones({})) {
+      Result<Lineage> reloaded = load_lineage(store, lineage.name_, may_be_unreadable);
       if (!reloaded) {
         return tl::unexpected(reloaded.error());
       }

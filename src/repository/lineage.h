@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -27,22 +28,29 @@ struct ExpectedJobs {
   uint64_t prune_number = 0;  // Zero for none. A later prune's tombstone may replace its own.
 };
 
+// Storage with checksums reports a corrupt object as an outage. For a job whose object gives
+// kUnavailable, this decides whether it counts as damaged. Without it, the caller gets the error.
+using UnreadablePredicate = std::function<bool(const JobId&)>;
+
 // One listing of a lineage's objects, with the contents of its tombstones. It ignores keys that
 // this library does not create. The store must outlive it.
 //
 // A listing can omit objects, so a backup is gone only if a tombstone says so.
 class Lineage {
  public:
-  static Result<Lineage> load_lineage(ObjectStore& store, const std::string& name);
+  static Result<Lineage> load_lineage(ObjectStore& store, const std::string& name,
+                                      const UnreadablePredicate& may_be_unreadable = {});
   // Fails with kFenced if a job that is newer than `job` has written an object.
   static Result<Lineage> load_for_running_job(ObjectStore& store, const JobId& job);
   // Also fails with kFenced if the number of `job` has been used.
   static Result<Lineage> load_for_new_job(ObjectStore& store, const JobId& job);
-  static Result<std::vector<Lineage>> load_lineages(ObjectStore& store,
-                                                    const std::string& name_prefix);
+  static Result<std::vector<Lineage>> load_lineages(
+      ObjectStore& store, const std::string& name_prefix,
+      const UnreadablePredicate& may_be_unreadable = {});
   // `objects` is a listing of `store`.
-  static Result<std::vector<Lineage>> load_listed_lineages(ObjectStore& store,
-                                                           const std::vector<ObjectInfo>& objects);
+  static Result<std::vector<Lineage>> load_listed_lineages(
+      ObjectStore& store, const std::vector<ObjectInfo>& objects,
+      const UnreadablePredicate& may_be_unreadable);
 
   // No prune removes a locked backup, but every writer of a bucket can add a tombstone. This makes
   // the backups visible that are locked after `now_unix_seconds`, and returns their headers. They
@@ -89,7 +97,7 @@ class Lineage {
   static std::vector<Lineage> group_objects(ObjectStore& store,
                                             const std::vector<ObjectInfo>& objects);
   static Result<Lineage> load_for_job(ObjectStore& store, const JobId& job, uint64_t max_number);
-  Result<> read_tombstones();
+  Result<> read_tombstones(const UnreadablePredicate& may_be_unreadable);
   Result<> check_not_pruned(uint64_t job_number) const;
 
   ObjectStore* store_;

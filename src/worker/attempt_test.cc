@@ -392,6 +392,15 @@ TEST_F(AttemptTest, UnreadableManifestBlocksNeitherAListingNorACommandWithAnId) 
   EXPECT_EQ(verify_volume().totals().backup_count(), 2);
 }
 
+TEST_F(AttemptTest, UnreadableTombstoneBlocksNeitherAListingNorARestore) {
+  ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {1}, 0));
+  store_.unreadable_key = format_object_key({{lineage_, 4}, repository::ObjectKind::kTombstone, 1});
+  EXPECT_EQ(list_shard().page().backups_size(), 2);
+  EXPECT_EQ(restore_backup("").error(), "");
+  assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
+  EXPECT_THAT(run_attempt().error(), HasSubstr("cannot read"));
+}
+
 TEST_F(AttemptTest, IdRestoresABackupBehindATombstoneOnlyIfItIsLocked) {
   const repository::ObjectName tombstone{{lineage_, 4}, repository::ObjectKind::kTombstone};
   store_.objects[format_object_key(tombstone)] = repository::encode_tombstone(tombstone, {{3, 4}});

@@ -156,10 +156,11 @@ Result<> index_lineage(ObjectStore& store, const std::string& name) {
   }
 }
 
-Result<std::vector<repository::Lineage>> load_indexed_lineages(ObjectStore& store,
-                                                               const std::string& id_prefix) {
+Result<std::vector<repository::Lineage>> load_indexed_lineages(
+    ObjectStore& store, const std::string& id_prefix,
+    const repository::UnreadablePredicate& may_be_unreadable) {
   if (id_prefix.size() != kShardDigitCount) {
-    return repository::Lineage::load_lineages(store, id_prefix);
+    return repository::Lineage::load_lineages(store, id_prefix, may_be_unreadable);
   }
   const Result<std::vector<std::string>> names = read_shard_index(store, id_prefix);
   if (!names) {
@@ -172,8 +173,9 @@ Result<std::vector<repository::Lineage>> load_indexed_lineages(ObjectStore& stor
     }
     const Result<> complete = check_ends_listed(store, *names, *objects);
     if (complete || listing_count == kMaxListingCount) {
-      return complete.and_then(
-          [&] { return repository::Lineage::load_listed_lineages(store, *objects); });
+      return complete.and_then([&] {
+        return repository::Lineage::load_listed_lineages(store, *objects, may_be_unreadable);
+      });
     }
   }
 }

@@ -18,7 +18,8 @@ Result<> index_lineage(repository::ObjectStore& store, const std::string& name);
 
 // As Lineage::load_lineages(), for a result of make_id_prefix(). Fails with kUnavailable if the
 // listings of a shard omit an indexed lineage, or end within one.
-Result<std::vector<repository::Lineage>> load_indexed_lineages(repository::ObjectStore& store,
-                                                               const std::string& id_prefix);
+Result<std::vector<repository::Lineage>> load_indexed_lineages(
+    repository::ObjectStore& store, const std::string& id_prefix,
+    const repository::UnreadablePredicate& may_be_unreadable = {});
 
 }  // namespace steadydisk::worker

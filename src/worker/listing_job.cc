@@ -37,8 +37,8 @@ void fill_info(const repository::BackupHeader& header, proto::BackupInfo& info) 
 // Includes the backups whose manifest is lost or unreadable, as unusable ones without a header.
 Result<repository::BackupListing> list_known_backups(
     const Attempt& attempt, const std::vector<repository::Lineage>& lineages) {
-  Result<repository::BackupListing> listing = repository::list_backups(
-      lineages, [&](const repository::JobId&) { return check_marker(attempt.store).has_value(); });
+  Result<repository::BackupListing> listing =
+      repository::list_backups(lineages, make_marker_predicate(attempt.store));
   if (listing) {
     for (auto& hidden : list_hidden_backups(lineages, *listing, attempt.start_unix_seconds)) {
       listing->unusable_backups.push_back(std::move(hidden));
@@ -73,7 +73,8 @@ Result<> run_listing(Attempt& attempt) {
       break;
     }
     auto listing =
-        load_indexed_lineages(attempt.store, make_id_prefix(request.selection(), shard))
+        load_indexed_lineages(attempt.store, make_id_prefix(request.selection(), shard),
+                              make_marker_predicate(attempt.store))
             .and_then([&](const auto& lineages) { return list_known_backups(attempt, lineages); })
             .map([&](repository::BackupListing all) {
               return filter_backups(std::move(all), request.selection());

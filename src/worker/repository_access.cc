@@ -210,4 +210,8 @@ Result<> check_marker(ObjectStore& store) {
   });
 }
 
+repository::UnreadablePredicate make_marker_predicate(ObjectStore& store) {
+  return [&store](const repository::JobId&) { return check_marker(store).has_value(); };
+}
+
 }  // namespace steadydisk::worker

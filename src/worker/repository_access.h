@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "control/jobs.pb.h"
-#include "repository/objects/object_store.h"
+#include "repository/lineage.h"
 
 // Every function blocks.
 namespace steadydisk::worker {
@@ -30,5 +30,8 @@ Result<> check_lock_duration(repository::ObjectStore& store,
 Result<> reserve_prune_space(const proto::Repository& repository, repository::ObjectStore& store);
 bool lacks_prune_space(const proto::Repository& repository, repository::ObjectStore& store);
 bool release_prune_space(repository::ObjectStore& store);
+
+// True for any job while the marker is readable. `store` must outlive it.
+repository::UnreadablePredicate make_marker_predicate(repository::ObjectStore& store);
 
 }  // namespace steadydisk::worker

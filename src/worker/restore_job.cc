@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <vector>
 
 #include "backup/snapshot_reader.h"
@@ -17,7 +18,8 @@ using repository::BackupReader;
 Result<BackupReader> open_source(const Attempt& attempt) {
   const proto::RestoreJob& job = attempt.get_job().restore();
   const proto::BackupSelection& source = job.source();
-  auto lineages = repository::Lineage::load_lineages(attempt.store, make_id_prefix(source, 0));
+  auto lineages = repository::Lineage::load_lineages(attempt.store, make_id_prefix(source, 0),
+                                                     make_marker_predicate(attempt.store));
   if (!lineages) {
     return tl::unexpected(lineages.error());
   }
@@ -53,8 +55,11 @@ Result<BackupReader> open_source(const Attempt& attempt) {
         }
         return check_single_snapshot(listing, source).and_then([&] {
           const repository::JobId& id = listing.backups.back().id;
-          return source.id().empty() ? BackupReader::open_backup(attempt.store, id)
-                                     : BackupReader::open_backup(std::move(lineages->front()), id);
+          // A newer listing would not have the same view of the tombstones.
+          auto& lineage = *std::ranges::find(*lineages, id.lineage, &repository::Lineage::get_name);
+          return source.id().empty() && lineage.get_tombstone_status()
+                     ? BackupReader::open_backup(attempt.store, id)
+                     : BackupReader::open_backup(std::move(lineage), id);
         });
       });
 }

@@ -74,21 +74,3 @@ def test_bucket_at_its_quota_can_be_pruned(cluster: ProcessCluster) -> None:
     is_full = True
 
     expect_success(run_backup_command(cluster, "prune", "db", "--keep", 0, check=False))
-
-
-@fails_always
-def test_unreadable_tombstone_blocks_no_restore(cluster: ProcessCluster) -> None:
-    is_corrupt = False
-
-    def handle_request(request: Request) -> Reply:
-        if is_corrupt and request.method == "GET" and request.get_key().endswith(".tombstone"):
-            return make_s3_error(500, "InternalError")
-        return forward_to_s3(request)
-    add_proxied_repository(cluster, handle_request)
-    create_database(cluster)
-    create_backup(cluster, "db@monday")
-    run_backup_command(cluster, "prune")
-    delete_volumes(cluster, "db")
-    is_corrupt = True
-
-    expect_success(run_backup_command(cluster, "restore", "--all", "monday", check=False))
