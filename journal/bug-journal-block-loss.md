@@ -42,7 +42,7 @@ After the fix, 1,000 seeds passed, as did 200 power losses of five real nodes wi
 `lone` and `bursts`. In a third of them one host was late, and in a third one was destroyed.
 
 A first run of the 100 ended after 36, with full stores. The restarted gateway counted the recorder as the reader of a snapshot, which it had
-probably closed just before the power loss, and so every deletion was refused. That run now deletes with `--force`.
+probably closed just before the power loss, and so every deletion was refused. The 200 power losses then ran with forced deletions, which the harness does not keep.
 
 ## Cost
 
@@ -65,3 +65,10 @@ The smallest store's ring always takes a change of 234,112 bytes, instead of 241
 it has 73 to 81% at version 4 and 73 to 78% at version 5, with a mean of 76% in both, so the layout is not the cause. Halving the gateway's smallest batch made it far worse.
 
 Stores below version 5 keep the bug. Two destroyed blocks of one record still count as a device fault.
+
+**Review.** An independent reader (a model) of this rule and of the checkpoint log's found three gaps:
+
+- On a store below about 150 MiB, an inline record above half the ring wrapped as two writes, and each could lose a block. Such a record is no
+  longer inline (`JournalDamageTest.WriteOfHalfTheRingCanLoseABlockOfEachDeviceWrite`). A record of metadata alone can still be that large.
+- The ring's reset had up to 128 writes in flight, but a start tolerates only 32 unreadable blocks. It now has 16. This has no test.
+- A checkpoint page that failed only its first reads made the store refuse to open. The log is now replayed once more. This has no test.

@@ -4,9 +4,8 @@
 
 **Cause.** The backup includes the managers' keys, which the merge ignored.
 
-**Fix.** After the merge of a backup, the leader deletes the keys that no manager has rewritten. Deleting them in `catalog restore` was rejected:
-a host with release 0.3.0 would then build different data under the same etcd cluster id.
+**Not fixed.** After the merge of a backup, the leader deleted the keys that no manager had rewritten. An independent review (by a model) then showed
+that `key rotate` succeeded beside a manager that was only down, which later led without the new key. A restore cannot tell the two apart, and the
+refusal is safe, so the change was undone.
 
-**Test.** `test_key_rotation_ignores_a_manager_that_a_catalog_restore_has_revived`.
-
-**Cost.** A manager that is down during a restore is unlisted until it starts, so `key rotate` and `upgrade finalize` do not wait for it.
+**Test.** `test_key_rotation_ignores_a_manager_that_a_catalog_restore_has_revived`, an expected failure.

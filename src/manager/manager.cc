@@ -143,15 +143,8 @@ void Manager::load_catalog() {
     });
   };
   if (catalog->cluster->is_restoring()) {
-    auto finish_restore = [this, restart_leading,
-                           is_from_backup = catalog->cluster->is_from_backup()] {
-      if (is_from_backup) {
-        control_hosts_->erase_silent_managers();
-      }
-      restart_leading();
-    };
     restorer_ = std::make_unique<CatalogRestorer>(runtime_.loop, *server_, *writer_,
-                                                  std::move(*catalog), finish_restore);
+                                                  std::move(*catalog), restart_leading);
     server_->set_observer(restorer_.get());
     return;
   }

@@ -211,7 +211,9 @@ class CatalogMerge {
     };
     // A replaced disk can return, so the absence from such disks alone shows no deletion.
     const auto has_quorum_answered = [&](const proto::GroupRecord& group) {
-      return std::ranges::count_if(group.voters(), std::not_fn(has_answered)) < 2;
+      return std::ranges::count_if(group.voters(), has_answered) >= 2 ||
+             std::ranges::all_of(records.groups,
+                                 [](const auto& other) { return other.voters().empty(); });
     };
     return evidence.replicas.empty() && !is_being_created(records) &&
            std::ranges::all_of(catalog_.cluster->silent_node_ids(),

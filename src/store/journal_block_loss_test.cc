@@ -240,6 +240,28 @@ TEST_F(JournalDamageTest, PaddingAndItsRecordCanEachLoseABlock) {
   }
 }
 
+TEST_F(JournalDamageTest, WriteOfHalfTheRingCanLoseABlockOfEachDeviceWrite) {
+  disk.get_options().latency = {1ms, 1ms};
+  raise_format_version();
+  commit_operation(make_write({0, 32}, 1));
+  advance_journal(34);
+  ASSERT_TRUE(restart_store());
+  ASSERT_TRUE(append_operation(make_write({0, 1}, 1)));
+  sync_store();
+  world.run_for(1s);
+  const uint64_t start = store->get_journal_sequence();
+  const uint64_t remaining_count = count_blocks_before_wrap();
+  ASSERT_TRUE(append_operation(make_write({0, 32}, 2)));
+  sync_store();
+  const uint64_t end = store->get_journal_sequence();
+  SimulatedDisk::Image image = disk.get_image();
+  if (end - start > remaining_count) {
+    image[geometry.journal.get_block(start + 3)] = Buffer::allocate_zeroed(kBlockSize);
+  }
+  ASSERT_TRUE(open_damaged_image(image, end - 1, BlockDamage::kZeroed));
+  EXPECT_EQ(get_damaged_position(), LogPosition{});
+}
+
 TEST_F(JournalDamageTest, RecordThatLosesTwoBlocksIsNeverTakenForTorn) {
   raise_format_version();
   for (const size_t size : {10, 9000}) {

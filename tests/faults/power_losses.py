@@ -93,9 +93,6 @@ def run_power_losses(cluster: ProcessCluster, options: argparse.Namespace) -> bo
     for device in cluster.devices.values():
         device.set_delay(0.0002)  # A store inlines no data on a device that takes under 100 us.
     recorder = make_recorder(cluster, options.history, options.seed, options.workload)
-    # This process outlives each power loss. If it has closed a snapshot just before one, the
-    # restarted gateway awaits its reconnection, and the undeleted snapshots fill the stores.
-    recorder.snapshot_deletion_options = ["--force"]
     injector = PowerLossInjector(cluster, recorder, options.seed, options.damage_unit)
     with recorder.record_load():
         for index in range(options.count):

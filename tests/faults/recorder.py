@@ -63,7 +63,6 @@ class Recorder:
         self.last_write_starts = [0] * VOLUME_COUNT  # Of acknowledged writes.
         self.snapshots: deque[tuple[str, int, int]] = deque()
         self.pinned_snapshots: set[str] = set()  # The rotation does not delete these.
-        self.snapshot_deletion_options: list[str] = []
         self.snapshot_lock = threading.Lock()  # Held from a creation until its first read ends.
         self.stopping = threading.Event()
         self.is_aborted = False
@@ -303,7 +302,7 @@ class Recorder:
                         if snapshot["volume"] in self.volumes and snapshot["name"] not in retained
                         and snapshot["name"] not in self.pinned_snapshots]
             if obsolete:
-                self.try_command("snapshot", "delete", *obsolete, *self.snapshot_deletion_options)
+                self.try_command("snapshot", "delete", *obsolete)
             if self.stopping.wait(SNAPSHOT_INTERVAL_SECONDS):
                 return
 

@@ -8,10 +8,10 @@ from known_issues.backup_steps import (
     run_backup_command, start_backup_cluster, wait_for_jobs, wait_for_workers)
 from known_issues.expectations import poll_until
 from known_issues.steps import (
-    OLD_BLOCK, create_disk, create_volumes, find_manager, get_node, list_volume_names,
-    run_catalog_restore, try_restore_catalog, wait_until_down)
-from support.catalog_backup import back_up_catalog, run_etcdctl
-from support.cluster import MIB, run_steadydisk, wait_until
+    OLD_BLOCK, create_disk, create_volumes, get_node, list_volume_names, run_catalog_restore,
+    try_restore_catalog, wait_until_down)
+from support.catalog_backup import back_up_catalog
+from support.cluster import MIB, wait_until
 from support.process_cluster import ProcessCluster
 from support.s3 import S3Server
 
@@ -125,21 +125,6 @@ def test_scheduled_backup_keeps_a_unique_name_after_a_catalog_restore(
 
     name = f"disk@{list_backups(cluster)[0]['snapshot']}"
     run_backup_command(cluster, "restore", name, "copy")
-
-
-def test_key_rotation_ignores_a_manager_that_a_catalog_restore_has_revived(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    run_steadydisk("key", "init", key_directory := cluster.directory / "keys")
-    cluster.start_cluster(nodes=3, managers=2, manager_settings={"key_directory": key_directory})
-    create_volumes(cluster, 1)
-    find_manager(cluster, "standby")
-    backup_path = back_up_catalog(cluster)
-    cluster.kill_processes("manager-1")
-    run_etcdctl(cluster, "del", "steadydisk/manager/manager-1")
-    run_catalog_restore(cluster, backup_path)
-
-    cluster.run_command("key", "rotate", key_directory)
 
 
 def test_restore_job_survives_the_return_of_a_removed_gateway(

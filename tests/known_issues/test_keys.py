@@ -3,9 +3,13 @@
 
 import pytest
 
-from known_issues.expectations import STALL_SECONDS, expect_replies, fails_always, fails_sometimes
-from known_issues.steps import BLOCK_BYTES, OLD_BLOCK, create_disk, create_volumes, restart_manager
-from support.cluster import MIB
+from known_issues.expectations import (
+    STALL_SECONDS, expect_replies, expect_success, fails_always, fails_sometimes)
+from known_issues.steps import (
+    BLOCK_BYTES, OLD_BLOCK, create_disk, create_volumes, find_manager, restart_manager,
+    run_catalog_restore)
+from support.catalog_backup import back_up_catalog, run_etcdctl
+from support.cluster import MIB, run_steadydisk
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.vault import VAULT_TOKEN, VAULT_URL, Vault, run_vault
@@ -60,3 +64,19 @@ def test_gateway_restarts_in_a_new_ipc_namespace_without_a_manager(cluster: Proc
     cluster.start_process("gateway-0")
 
     expect_saved_block(cluster, "disk")
+
+
+@fails_always
+def test_key_rotation_ignores_a_manager_that_a_catalog_restore_has_revived(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    run_steadydisk("key", "init", key_directory := cluster.directory / "keys")
+    cluster.start_cluster(nodes=3, managers=2, manager_settings={"key_directory": key_directory})
+    create_volumes(cluster, 1)
+    find_manager(cluster, "standby")
+    backup_path = back_up_catalog(cluster)
+    cluster.kill_processes("manager-1")
+    run_etcdctl(cluster, "del", "steadydisk/manager/manager-1")
+    run_catalog_restore(cluster, backup_path)
+
+    expect_success(cluster.run_command("key", "rotate", key_directory, check=False))

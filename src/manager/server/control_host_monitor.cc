@@ -164,19 +164,6 @@ void ControlHostMonitor::record_managers(const std::vector<KeyValueStore::Item>&
   }
 }
 
-void ControlHostMonitor::erase_silent_managers() {
-  std::erase_if(managers_, [&](const auto& element) {
-    const auto& [name, entry] = element;
-    if (name == options_.name ||
-        (entry.liveness.was_seen && entry.liveness.missed_count < kMaxMissedChecks)) {
-      return false;
-    }
-    const std::string key = std::string(kManagerKeyBegin) + name;
-    store_.commit_transaction({{key, entry.revision}}, {{key, std::nullopt}}, [](const auto&) {});
-    return true;
-  });
-}
-
 void ControlHostMonitor::record_servers(std::vector<KeyValueStore::ServerStatus> statuses) {
   if (std::ranges::none_of(statuses, &KeyValueStore::ServerStatus::is_up)) {
     return;

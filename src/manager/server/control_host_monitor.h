@@ -35,9 +35,6 @@ class ControlHostMonitor {
   // True if every other manager has written its key after get_check_count() was `check_count`.
   bool have_standbys_written_since(uint64_t check_count) const;
   bool has_listed_managers() const { return !managers_.empty(); }
-  // Call after the merge of a backup, which can list retired managers. A manager that is only down
-  // writes its key again when it starts.
-  void erase_silent_managers();
   // This manager first. Each entry is up to a few leader timeouts old.
   std::vector<proto::KeyStatus::Manager> list_key_providers() const;
 

@@ -165,12 +165,15 @@ bool Journal::decide_inlining(const Batch& batch) {
   inline_policy_.record_utilization(loop_.get_time(),
                                     loop_.get_stall_detector().get_load().utilization);
   // Ordinary records fill the last quarter more slowly, so that no batch waits for a checkpoint.
-  const uint64_t required_position =
-      batch.position + count_journal_blocks(batch.payload.size(), batch.slot_count, batch.version) +
-      ring_.block_count / 4;
+  const uint64_t block_count =
+      count_journal_blocks(batch.payload.size(), batch.slot_count, batch.version);
+  const uint64_t required_position = batch.position + block_count + ring_.block_count / 4;
+  // A larger record can wrap, and each of its two writes could then lose a block.
+  const bool is_one_write =
+      batch.version < kJournalBlockParityVersion || block_count <= ring_.block_count / 2;
   return inline_policy_.decide_batch(loop_.get_time(), batch.slot_count, batch.bulk_slot_count) &&
          required_position <= checkpointer_.get_journal_limit() && !batch.has_partial_copy &&
-         batch.version >= kJournalParityVersion;
+         batch.version >= kJournalParityVersion && is_one_write;
 }
 
 void Journal::seal_batch() {

@@ -108,10 +108,7 @@ Result<RebuiltPages> PageRebuilder::rebuild_gap() const {
       pages.emplace(position, Buffer::copy_from(bytes));
     }
   }
-  if (pages.empty()) {
-    return make_error(ErrorCode::kCorruption, "a second read has found no damaged page");
-  }
-  return pages;
+  return pages;  // Empty if the first read's error was transient.
 }
 
 void PageRebuilder::finish_rebuild(Result<RebuiltPages> result) {
