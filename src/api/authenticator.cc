@@ -76,7 +76,16 @@ Result<PeerIdentity> Authenticator::identify_caller(const grpc::ServerContext& c
     return make_error(ErrorCode::kPermissionDenied, "the certificate of {} is revoked",
                       identity->format_identity());
   }
+  if (identity) {
+    anonymous_connections_.remove_connection(context.peer());
+  }
   return identity;
+}
+
+void Authenticator::add_connection(int descriptor) {
+  if (reloader_.get_credential()) {
+    anonymous_connections_.add_connection(descriptor);
+  }
 }
 
 Result<PeerIdentity> Authenticator::parse_identity(const std::string& certificate) {

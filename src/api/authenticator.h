@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 
+#include "api/anonymous_connections.h"
 #include "tls/credential_reloader.h"
 
 namespace steadydisk::api {
@@ -21,12 +22,17 @@ class Authenticator {
   std::shared_ptr<grpc::ServerCredentials> make_server_credentials();
   // Fails if the caller's certificate is revoked or has no role.
   Result<PeerIdentity> identify_caller(const grpc::ServerContext& context);
+  // Call before gRPC gets `descriptor`. The connection is anonymous until it has a valid caller.
+  void add_connection(int descriptor);
+  // Returns false if there is no anonymous connection, as without TLS.
+  bool shut_down_anonymous_connection() { return anonymous_connections_.shut_down_oldest(); }
 
  private:
   Result<PeerIdentity> parse_identity(const std::string& certificate);
 
   tls::CredentialReloader reloader_;
   std::shared_ptr<grpc::ServerCredentials> server_credentials_;
+  AnonymousConnections anonymous_connections_;
   std::mutex mutex_;
   // By the PEM text of a verified certificate. It saves parsing one for each request.
   std::map<std::string, PeerIdentity> identities_;

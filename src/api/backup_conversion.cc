@@ -59,6 +59,7 @@ v1::Batch convert_batch(const proto::JobBatch& batch) {
   response.set_job_count(batch.job_count());
   response.set_failed_count(batch.failed_count());
   *response.mutable_errors() = batch.errors();
+  *response.mutable_warnings() = batch.warnings();
   response.set_backup_count(batch.totals().backup_count());
   response.set_data_bytes(batch.totals().data_bytes());
   return response;

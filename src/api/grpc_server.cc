@@ -19,6 +19,8 @@ constexpr int kMaxRequestBytes = 2048;
 // A new descriptor has the lowest free number, so this also bounds the open connections. Each
 // takes up to 100 KiB outside the quota.
 constexpr int kMaxDescriptorNumber = 1100;
+// For new connections that replace anonymous ones, whose descriptors gRPC has yet to close.
+constexpr int kMaxReplacementDescriptorNumber = 2 * kMaxDescriptorNumber;
 constexpr size_t kMemoryQuotaBytes = 256 << 20;
 constexpr int kHandshakeTimeoutMs = 10'000;
 // A client that has stopped within a frame answers no PING.
@@ -35,11 +37,11 @@ GrpcServer::~GrpcServer() {
 
 Result<> GrpcServer::start_serving(UringEventLoop& loop, const std::string& address,
                                    grpc::Service& service,
-                                   std::shared_ptr<grpc::ServerCredentials> credentials) {
+                                   Authenticator& authenticator) {
   grpc::ServerBuilder builder;
   acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
-      std::move(credentials));
+      authenticator.make_server_credentials());
   server_ =
       builder.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, RequestForwarder::kMaxRequests)
           .AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMs)
@@ -57,16 +59,17 @@ Result<> GrpcServer::start_serving(UringEventLoop& loop, const std::string& addr
     return make_error(ErrorCode::kUnavailable, "cannot start the gRPC server");
   }
   return listen_for_sockets(loop, address,
-                            [this, &loop](const FileDescriptor& socket) {
-                              add_connection(socket, loop.get_time());
+                            [this, &loop, &authenticator](const FileDescriptor& socket) {
+                              add_connection(socket, authenticator, loop.get_time());
                             })
       .map([this](std::unique_ptr<Listener> listener) { listener_ = std::move(listener); });
 }
 
-void GrpcServer::add_connection(const FileDescriptor& socket, Instant now) {
+void GrpcServer::add_connection(const FileDescriptor& socket, Authenticator& authenticator, Instant now) {
   grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
   parameters.fd = fcntl(socket.get(), F_DUPFD_CLOEXEC, 0);  // gRPC closes it.
-  if (parameters.fd < 0 || parameters.fd > kMaxDescriptorNumber) {
+  if (parameters.fd < 0 || parameters.fd > kMaxReplacementDescriptorNumber ||
+      (parameters.fd > kMaxDescriptorNumber && !authenticator.shut_down_anonymous_connection())) {
     const FileDescriptor refused_socket(parameters.fd);
     warning_.log_warning(now, fmt::format("refused a connection, because {} descriptors are open",
                                           kMaxDescriptorNumber));
@@ -75,6 +78,7 @@ void GrpcServer::add_connection(const FileDescriptor& socket, Instant now) {
   const int enabled = 1;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
   fcntl(socket.get(), F_SETFL, O_NONBLOCK);
+  authenticator.add_connection(parameters.fd);
   acceptor_->HandleNewConnection(&parameters);
 }
 

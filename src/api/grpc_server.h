@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "api/authenticator.h"
 #include "io/throttled_warning.h"
 #include "uring/uring_network.h"
 
@@ -17,12 +18,12 @@ class GrpcServer {
   // Cancels the running calls.
   ~GrpcServer();
 
-  // Call once, on the thread of `loop`. `loop` and `service` outlive the server.
+  // Call once, on the thread of `loop`. The referents outlive the server.
   Result<> start_serving(UringEventLoop& loop, const std::string& address, grpc::Service& service,
-                         std::shared_ptr<grpc::ServerCredentials> credentials);
+                         Authenticator& authenticator);
 
  private:
-  void add_connection(const FileDescriptor& socket, Instant now);
+  void add_connection(const FileDescriptor& socket, Authenticator& authenticator, Instant now);
 
   std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
   std::unique_ptr<grpc::Server> server_;

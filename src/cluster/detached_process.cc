@@ -50,7 +50,8 @@ std::optional<ProcessStatus> read_process_status(pid_t pid) {
 
 }  // namespace
 
-Result<pid_t> spawn_child(const std::vector<std::string>& command, const ChildFiles& files) {
+Result<pid_t> spawn_child(const std::vector<std::string>& command, const ChildFiles& files,
+                          const std::vector<std::string>& variables) {
   posix_spawn_file_actions_t actions;
   posix_spawnattr_t attributes;
   posix_spawn_file_actions_init(&actions);
@@ -73,15 +74,22 @@ Result<pid_t> spawn_child(const std::vector<std::string>& command, const ChildFi
   posix_spawnattr_setflags(&attributes,
                            POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
-  std::vector<char*> arguments;
-  arguments.reserve(command.size() + 1);
-  for (const std::string& argument : command) {
-    arguments.push_back(const_cast<char*>(argument.c_str()));
-  }
-  arguments.push_back(nullptr);
+  const auto list_pointers = [](const std::vector<std::string>& texts, char** suffix) {
+    std::vector<char*> pointers;
+    pointers.reserve(texts.size() + 1);
+    for (const std::string& text : texts) {
+      pointers.push_back(const_cast<char*>(text.c_str()));
+    }
+    for (; suffix != nullptr && *suffix != nullptr; ++suffix) {
+      pointers.push_back(*suffix);
+    }
+    pointers.push_back(nullptr);
+    return pointers;
+  };
   pid_t pid = 0;
   const int error =
-      posix_spawnp(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
+      posix_spawnp(&pid, command[0].c_str(), &actions, &attributes,
+                   list_pointers(command, nullptr).data(), list_pointers(variables, environ).data());
   if (error != 0) {
     return make_error(ErrorCode::kFailedPrecondition, "cannot run {}: {}", command[0],
                       std::strerror(error));

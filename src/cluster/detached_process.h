@@ -21,8 +21,9 @@ struct ChildFiles {
 };
 
 // Runs `command` in a new session, with default signal handling and no inherited descriptor.
-// `command[0]` is looked up in PATH.
-Result<pid_t> spawn_child(const std::vector<std::string>& command, const ChildFiles& files);
+// `command[0]` is looked up in PATH. Each NAME=VALUE of `variables` precedes the environment.
+Result<pid_t> spawn_child(const std::vector<std::string>& command, const ChildFiles& files,
+                          const std::vector<std::string>& variables = {});
 
 // A handle on a background process that is recorded in a pid file. The file also holds the boot id
 // and the start time, and signals go through a pidfd, so a reused pid is never mistaken for it.

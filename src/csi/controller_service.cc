@@ -244,7 +244,8 @@ class ControllerService final : public spec::Controller::Service {
         .and_then([&](uint64_t size_bytes) -> CallResult<> {
           response.set_capacity_bytes(static_cast<int64_t>(size_bytes));
           response.set_node_expansion_required(true);
-          if (size_bytes == volume.info.size_bytes()) {
+          // The gateway has the size only after its renewal, for which a repeated resize waits.
+          if (size_bytes == volume.info.size_bytes() && !volume.info.has_pending_fence()) {
             return {};
           }
           proto::AdminRequest resize;

@@ -1,63 +1,30 @@
 #include "csi/mounts.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/ioctl.h>
-#include <sys/mman.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <fstream>
 #include <system_error>
 
-#include "cluster/detached_process.h"
+#include "csi/ext4_repair.h"
+#include "csi/programs.h"
 #include "posix/files.h"
 
 namespace steadydisk::csi {
 namespace {
 
 namespace fs = std::filesystem;
-
-struct ProgramResult {
-  int exit_code = 0;  // Negative after a signal.
-  std::string output;
-};
-
-Result<ProgramResult> run_program(const std::vector<std::string>& command) {
-  const FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
-  // The child opens this path before it closes the descriptors that it has inherited.
-  const std::string path = fmt::format("/proc/self/fd/{}", output.get());
-  return spawn_child(command, {"/dev/null", path, path}).map([&](pid_t pid) {
-    int status = 0;
-    const bool has_exited =
-        TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) == pid && WIFEXITED(status);
-    return ProgramResult{has_exited ? WEXITSTATUS(status) : -1,
-                         std::string(absl::StripAsciiWhitespace(read_file(path).value_or("")))};
-  });
-}
-
-// The error omits the arguments, because mount flags may be secret.
-Result<> run_checked(const std::vector<std::string>& command, int max_exit_code = 0) {
-  return run_program(command).and_then([&](const ProgramResult& result) -> Result<> {
-    if (result.exit_code < 0 || result.exit_code > max_exit_code) {
-      return make_error(ErrorCode::kIoError, "{} has failed with exit_code={}: {}", command[0],
-                        result.exit_code, result.output);
-    }
-    return {};
-  });
-}
 
 // blkid also finds no signature after a failed read, and in a damaged file system. mkfs.ext4 writes
 // the first block last, so a device stays blank if that is interrupted.
@@ -81,56 +48,31 @@ Result<bool> is_device_blank(const std::string& device_path) {
   });
 }
 
-// All are false unless the primary superblock is ext4's. e2fsck could then revive the backup
-// superblock of an earlier file system.
-struct SuperblockState {
-  bool lacks_journal = false;
-  bool has_recorded_error = false;
-};
-
-Result<SuperblockState> read_superblock_state(const std::string& device_path) {
-  // ext4's superblock is little-endian.
-  constexpr off_t kSuperblockOffset = 1024;
-  constexpr size_t kMagicOffset = 0x38;
-  constexpr size_t kStateOffset = 0x3a;
-  constexpr uint8_t kErrorState = 0x2;
-  constexpr size_t kCompatibleFeaturesOffset = 0x5c;
-  constexpr uint8_t kJournalFeature = 0x4;
-  std::array<uint8_t, 1024> superblock{};
-  if (const FileDescriptor device(open(device_path.c_str(), O_RDONLY | O_CLOEXEC));
-      pread(device.get(), superblock.data(), superblock.size(), kSuperblockOffset) !=
-      std::ssize(superblock)) {
-    return make_error(ErrorCode::kIoError, "cannot read the superblock of {}", device_path);
-  }
-  if ((superblock[kMagicOffset] | superblock[kMagicOffset + 1] << 8) != EXT4_SUPER_MAGIC) {
-    return SuperblockState();
-  }
-  return SuperblockState{(superblock[kCompatibleFeaturesOffset] & kJournalFeature) == 0,
-                         (superblock[kStateOffset] & kErrorState) != 0};
+Result<> run_mount(const std::string& device_path, const fs::path& path,
+                   const std::string& options) {
+  return run_checked({"mount", "-t", "ext4", "-o", options, device_path, path});
 }
 
-// Only the kernel replays a journal, because e2fsck empties it even if the replay's writes fail.
 Result<> mount_repaired_file_system(const std::string& device_path, const fs::path& path,
-                                    const std::vector<std::string>& mount_command) {
-  constexpr int kCorrectedExitCode = 1;
-  const auto repair_and_mount = [&](const char* option) {
-    return run_checked({"e2fsck", option, device_path}, kCorrectedExitCode).and_then([&] {
-      return run_checked(mount_command);
-    });
-  };
+                                    const std::string& options) {
   return read_superblock_state(device_path).and_then([&](const SuperblockState& initial) {
-    // Without a journal, which mkfs.ext4 omits below 8 MiB, a crash leaves the blocks and inodes of
-    // synchronized files marked as free, and -p does not repair that. e2fsck skips a clean one.
+    // Without a journal, fsync skips an inode that background writeback has only copied to its
+    // buffer. With "sync", each write saves its inode at once.
     if (initial.lacks_journal) {
-      return repair_and_mount("-y");
+      return repair_and_add_journal(device_path).and_then([&](bool has_journal) {
+        return run_mount(device_path, path, has_journal ? options : options + ",sync");
+      });
     }
     // The mount also copies the journal's error to the superblock, which prevents an expansion.
-    return run_checked(mount_command)
+    return run_mount(device_path, path, options)
         .and_then([&] { return read_superblock_state(device_path); })
-        .and_then([&](const SuperblockState& mounted) {
-          return mounted.has_recorded_error
-                     ? unmount_path(path).and_then([&] { return repair_and_mount("-p"); })
-                     : Result<>();
+        .and_then([&](const SuperblockState& mounted) -> Result<> {
+          if (!mounted.has_recorded_error) {
+            return {};
+          }
+          return unmount_path(path)
+              .and_then([&] { return repair_recorded_error(device_path); })
+              .and_then([&] { return run_mount(device_path, path, options); });
         });
   });
 }
@@ -203,11 +145,21 @@ Result<> mount_file_system(const std::string& device_path, const fs::path& path,
                         : Result<>();
       })
       .and_then([&] {
-        const std::vector<std::string> command{"mount", "-t",        "ext4", "-o",
-                                               options, device_path, path};
-        return is_read_only ? run_checked(command)
-                            : mount_repaired_file_system(device_path, path, command);
+        return is_read_only ? run_mount(device_path, path, options)
+                            : mount_repaired_file_system(device_path, path, options);
       });
+}
+
+// The mount's flags do not show an abort, and ext4 notices its journal's only at the next change.
+Result<> check_not_aborted(const fs::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  if (!file.is_valid() && (errno == EROFS || errno == EIO)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the file system at {} refuses writes after an error; stop all its pods, so "
+                      "that it is unstaged and repaired",
+                      path.string());
+  }
+  return {};
 }
 
 Result<> grow_file_system(const std::string& device_path) {
@@ -257,6 +209,16 @@ Result<> remove_mount_point(const fs::path& path) {
   }
   if (fs::remove(path, error); error) {
     return make_system_error(error.value(), "remove", path.string());
+  }
+  return {};
+}
+
+Result<> recreate_mount_point(const fs::path& path) {
+  struct stat status {};
+  if (lstat(path.c_str(), &status) != 0 || rmdir(path.c_str()) != 0 ||
+      mkdir(path.c_str(), 0) != 0 || chown(path.c_str(), status.st_uid, status.st_gid) != 0 ||
+      chmod(path.c_str(), status.st_mode & ALLPERMS) != 0) {
+    return make_system_error(errno, "recreate", path.string());
   }
   return {};
 }

@@ -26,6 +26,8 @@ Result<std::vector<Mount>> list_mounts(const std::string& device_path);
 Result<> mount_file_system(const std::string& device_path, const std::filesystem::path& path,
                            const std::vector<std::string>& flags);
 bool has_read_only_flag(const std::vector<std::string>& flags);
+// Fails with kFailedPrecondition if the file system that is mounted writable at `path` has aborted.
+Result<> check_not_aborted(const std::filesystem::path& path);
 // Grows a mounted file system to the size of its device.
 Result<> grow_file_system(const std::string& device_path);
 // Creates `target` if it is missing. Fails with kAlreadyExists if that is a mount point.
@@ -34,6 +36,8 @@ Result<> bind_path(const std::filesystem::path& source, const std::filesystem::p
 Result<> unmount_path(const std::filesystem::path& path);
 // Accepts a missing path, and removes no data.
 Result<> remove_mount_point(const std::filesystem::path& path);
+// Replaces an empty directory, which ends the mounts on it in all other mount namespaces.
+Result<> recreate_mount_point(const std::filesystem::path& path);
 
 // A read-only mount of a device's node does not prevent writes to the device.
 Result<> set_device_read_only(const std::string& device_path, bool is_read_only);

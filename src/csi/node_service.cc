@@ -129,7 +129,24 @@ CallResult<> confirm_staging(const NbdDevices& devices, const LocalVolume& volum
   }
   return check_attachment(*volume.device, request.publish_context())
       .and_then([&] { return convert_result(devices.check_export(*volume.device)); })
+      .and_then([&] {
+        return staged->is_block || has_read_only_flag(list_mount_flags(request))
+                   ? CallResult<>()
+                   : convert_result(check_not_aborted(staged->path));
+      })
       .map([&] { grow_staged_volume(*volume.device, request); });
+}
+
+// A container with a private mount above `staging_path` keeps a copy of the staged mount.
+Result<> release_device(const NbdDevice& device, const fs::path& staging_path) {
+  Result<> result = NbdDevices::disconnect_device(device);
+  if (result || result.error().code != ErrorCode::kFailedPrecondition) {
+    return result;
+  }
+  if (const Result<> recreated = recreate_mount_point(staging_path); !recreated) {
+    spdlog::warn("{}", recreated.error().message);
+  }
+  return NbdDevices::disconnect_device(device);
 }
 
 CallResult<> unstage_volume(const LocalVolume& volume, const fs::path& staging_path) {
@@ -150,7 +167,7 @@ CallResult<> unstage_volume(const LocalVolume& volume, const fs::path& staging_p
       result
           .and_then([&] { return remove_mount_point(LocalVolume::get_staged_node(staging_path)); })
           .and_then([&] {
-            return volume.device ? NbdDevices::disconnect_device(*volume.device) : Result<>();
+            return volume.device ? release_device(*volume.device, staging_path) : Result<>();
           }));
 }
 
@@ -201,8 +218,10 @@ CallResult<> publish_volume(const NbdDevices& devices, const LocalVolume& volume
   return convert_result(
       devices.check_export(*volume.device)
           .and_then([&] {
-            return staged->is_block ? set_device_read_only(volume.device->get_path(), is_read_only)
-                                    : Result<>();
+            if (staged->is_block) {
+              return set_device_read_only(volume.device->get_path(), is_read_only);
+            }
+            return is_read_only ? Result<>() : check_not_aborted(staged->path);
           })
           .and_then([&] { return bind_path(staged->path, request.target_path(), is_read_only); }));
 }

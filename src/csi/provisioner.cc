@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <span>
 #include <thread>
+#include <vector>
 
 #include "base/checksum.h"
 #include "base/export_name.h"
@@ -27,7 +28,7 @@ constexpr size_t kMaxPlainNameBytes = 45;
 // A name rarely has more than one generation, and the page must also show the next name.
 constexpr uint32_t kLookupPageSize = 2;
 constexpr Duration kCopyPollInterval = 100ms;
-// mkfs.ext4 omits the journal of a smaller volume, and an expansion adds none.
+// mkfs.ext4 omits the journal of a smaller volume.
 constexpr uint64_t kMinJournaledBytes = uint64_t{8} << 20;
 
 // The result has no period. Only a hash begins with an underscore.
@@ -294,9 +295,41 @@ CallResult<> Provisioner::wait_for_copy(const std::string& id) {
 CallResult<> Provisioner::delete_volume(const std::string& id) {
   const CallResult<VolumeView> volume = cluster_.get_volume(id);
   if (!volume) {
-    return has_code(volume, grpc::NOT_FOUND) ? CallResult<>() : tl::unexpected(volume.error());
+    return has_code(volume, grpc::NOT_FOUND) ? delete_clone_snapshots(id)
+                                             : tl::unexpected(volume.error());
   }
-  return release_volume(*volume);
+  return release_volume(*volume).and_then([&] {
+    return get_label(volume->info, kSourceVolumeLabel).empty() ? CallResult<>()
+                                                               : delete_clone_snapshots(id);
+  });
+}
+
+// It needs only the name, because a repeated call no longer finds the clone's labels.
+CallResult<> Provisioner::delete_clone_snapshots(const std::string& clone_id) {
+  const std::string name = parse_object_id(clone_id).name;
+  const size_t name_end = name.rfind('.');
+  if (!name.starts_with(tenant_prefix_) || name_end == std::string::npos ||
+      name_end < tenant_prefix_.size()) {
+    return {};
+  }
+  proto::ListSnapshots selection;
+  selection.set_snapshot(std::string(kCloneSnapshotPrefix) +
+                         name.substr(tenant_prefix_.size(), name_end - tenant_prefix_.size()));
+  std::vector<std::string> ids;
+  CallResult<> result = cluster_.visit_snapshots(selection, [&](const proto::SnapshotInfo& info) {
+    if (info.name() == selection.snapshot() && info.volume().starts_with(tenant_prefix_) &&
+        info.volume().find('/', tenant_prefix_.size()) == std::string::npos) {
+      ids.push_back(get_object_id(info));
+    }
+    return true;
+  });
+  for (const std::string& id : ids) {
+    // The manager keeps a snapshot from which a later clone of that name copies.
+    if (CallResult<> deleted = delete_snapshot(id); !has_code(deleted, grpc::FAILED_PRECONDITION)) {
+      result = result.and_then([&] { return deleted; });
+    }
+  }
+  return result;
 }
 
 CallResult<> Provisioner::release_volume(const VolumeView& volume) {
@@ -313,26 +346,27 @@ CallResult<> Provisioner::release_volume(const VolumeView& volume) {
   selection.set_volume(name);
   const CallResult<> listed =
       cluster_.visit_snapshots(selection, [&](const proto::SnapshotInfo& snapshot) {
-        has_own_snapshot = snapshot.name().starts_with(kSnapshotPrefix) || is_hidden(snapshot);
-        if (snapshot.schedule().empty() || snapshot.is_protected()) {
+        if (snapshot.name().starts_with(kSnapshotPrefix) || is_hidden(snapshot)) {
+          has_own_snapshot = true;
+        } else if (snapshot.schedule().empty() || snapshot.is_protected()) {
           kept_snapshot = get_object_name(snapshot);
         } else {
           *snapshot_deletion.mutable_delete_snapshots()->add_names() =
               parse_snapshot_id(get_object_name(snapshot));
         }
-        return !has_own_snapshot;
+        return true;
       });
   if (!listed) {
     return has_code(listed, grpc::NOT_FOUND) ? CallResult<>() : listed;
   }
+  // Hiding the volume would only move this failure to the deletion of its last own snapshot.
+  if (!kept_snapshot.empty() && !(has_own_snapshot && is_hidden(volume.info))) {
+    return make_call_error(grpc::FAILED_PRECONDITION,
+                           "volume '{}' has the snapshot '{}', which only an administrator deletes",
+                           id, kept_snapshot);
+  }
   proto::AdminRequest request;
   if (!has_own_snapshot) {
-    if (!kept_snapshot.empty()) {
-      return make_call_error(
-          grpc::FAILED_PRECONDITION,
-          "volume '{}' has the snapshot '{}', which only an administrator deletes", id,
-          kept_snapshot);
-    }
     // A schedule never deletes its latest snapshots, so they would keep the volume for good.
     if (snapshot_deletion.has_delete_snapshots()) {
       snapshot_deletion.mutable_delete_snapshots()->set_if_exists(true);
@@ -408,7 +442,7 @@ CallResult<proto::SnapshotInfo> Provisioner::take_snapshot(const VolumeView& vol
   if (!snapshot && !has_code(snapshot, grpc::FAILED_PRECONDITION)) {
     return tl::unexpected(snapshot.error());
   }
-  // Both requests name the volume, which another call may have replaced meanwhile.
+  // The manager refuses the creation if another call has replaced the volume meanwhile.
   return cluster_.get_volume(get_object_id(volume.info)).and_then([&](const VolumeView&) {
     return snapshot;
   });

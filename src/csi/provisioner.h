@@ -51,6 +51,8 @@ class Provisioner {
                                 const grpc::Status& error);
   CallResult<> wait_for_copy(const std::string& id);
   CallResult<proto::SnapshotInfo> take_snapshot(const VolumeView& volume, const std::string& name);
+  // Deletes what an unfinished CreateVolume of that clone has left on its source.
+  CallResult<> delete_clone_snapshots(const std::string& clone_id);
   // Deletes the volume with its scheduled snapshots, or hides it while it has snapshots of this
   // driver.
   CallResult<> release_volume(const VolumeView& volume);

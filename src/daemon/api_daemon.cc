@@ -34,7 +34,7 @@ Result<> ApiDaemon::run_daemon() const {
   api::GrpcServer server;
   return server
       .start_serving((*process)->get_loop(), listen_address, *service,
-                     authenticator.make_server_credentials())
+                     authenticator)
       .and_then([&] {
         spdlog::info("starting the API on {}", listen_address);
         return (*process)->run_loop();

@@ -7,11 +7,14 @@ import resource
 import socket
 import struct
 from pathlib import Path
+from typing import Callable
 
+import grpc
 import pytest
 
 from support.api import ApiClient
-from support.cluster import MIB, TIMEOUT_SECONDS, wait_until
+from support.api_cluster import ApiCluster
+from support.cluster import MIB, TIMEOUT_SECONDS, Cluster, wait_until
 from support.process_cluster import ProcessCluster
 
 DATA, HEADERS, SETTINGS = 0, 1, 4
@@ -89,3 +92,25 @@ def test_incomplete_frames_take_no_memory_and_time_out(daemon: ApiDaemon) -> Non
     assert daemon.read_peak_memory_bytes() < initial_bytes + 128 * MIB
     for connection in connections:
         wait_for_close(connection)
+
+
+def test_idle_connections_do_not_keep_a_client_out_of_the_api(
+        make_cluster: Callable[[], Cluster]) -> None:
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
+    with contextlib.ExitStack() as stack:
+        api = ApiCluster(stack, make_cluster(), capacity="64MiB")
+        client = api.connect_client("admin", "orchestrator")  # It connects at its first call.
+        earlier_client = api.connect_client("admin", "earlier")
+        earlier_client.retry_call("ListVolumes")
+        states: list[grpc.ChannelConnectivity] = []
+        earlier_client.channel.subscribe(states.append)
+        for _ in range(1200):
+            with contextlib.suppress(ConnectionError):
+                stack.enter_context(socket.create_connection(api.addresses["api"]))
+
+        code = client.get_code("ListVolumes", timeout=15)
+        assert code == "OK", f"a client with a valid credential gets {code=}"
+        assert earlier_client.get_code("ListVolumes") == "OK"
+        wait_until(lambda: states, "the channel has reported its state")
+        assert states == [grpc.ChannelConnectivity.READY]
+        earlier_client.channel.unsubscribe(states.append)

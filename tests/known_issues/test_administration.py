@@ -12,7 +12,6 @@ from known_issues.network_faults import (
 from known_issues.steps import (
     OLD_BLOCK, add_relayed_gateway, create_disk, find_manager, get_highest_usage, get_node,
     restart_manager, run_with_timeout, start_program, wait_until_down)
-from support.api import ApiClient
 from support.cluster import BINARY, MIB, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
@@ -159,21 +158,6 @@ def test_drain_does_not_fill_the_metadata_of_other_nodes(process_cluster: Proces
                60)
 
     expect_success(cluster.run_command("snapshot", "create", "db@after", check=False))
-
-
-@fails_always
-def test_request_id_is_not_reused_with_another_revision(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    api = ApiClient(cluster.add_api_daemon(), None)
-    cluster.stack.callback(api.channel.close)
-    cluster.create_attached_volume("db", MIB)
-    api.change_volume("DetachVolume", "db", request_id="detach", force=True)
-    api.change_volume("AttachVolume", "db", request_id="attach", gateway="gateway-0")
-
-    code = api.get_code("DetachVolume", name="db", request_id="detach", force=True,
-                        expected_revision=api.read_revision("db"))
-    expect_true(code == "INVALID_ARGUMENT", f"the call gives {code=}")
 
 
 @fails_sometimes

@@ -3,7 +3,6 @@
 import contextlib
 import re
 import shutil
-import socket
 import ssl
 import struct
 import subprocess
@@ -17,7 +16,6 @@ import pytest
 from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_always, fails_sometimes, poll_until)
 from known_issues.steps import NEW_BLOCK, OLD_BLOCK, run_with_timeout
-from support.api_cluster import ApiCluster
 from support.cluster import BINARY, MIB, Cluster, run_steadydisk, wait_until
 from support.metrics import scrape_metrics
 from support.nbd_client import NbdClient
@@ -71,19 +69,6 @@ def test_removed_authority_loses_its_open_connections(secure: TlsCluster, tmp_pa
         except nbd.Error:
             return True
     expect_true(poll_until(is_write_refused, 5), "the open connection still writes")
-
-
-@fails_sometimes
-@pytest.mark.usefixtures("raise_file_limit")
-def test_idle_connections_do_not_keep_a_client_out_of_the_api(secure: TlsCluster) -> None:
-    api = ApiCluster(secure.stack, secure.cluster, is_running=True)
-    client = api.connect_client("admin", "orchestrator")  # It connects at its first call.
-    for _ in range(1200):
-        with contextlib.suppress(ConnectionError):
-            secure.stack.enter_context(socket.create_connection(api.addresses["api"]))
-
-    code = client.get_code("ListVolumes", timeout=STALL_SECONDS)
-    expect_true(code == "OK", f"a client with a valid credential gets {code=}")
 
 
 @fails_always
