@@ -20,3 +20,6 @@ provokes the writeback.
 
 **Cost and limits.** The image needs `tune2fs`. Without a journal, writes are synchronous, and each staging checks the
 file system. Writeback can still run within a `write` call, or before an `msync`; the README lists that.
+
+`tune2fs` was killed before each of its four block writes on an image, and each repetition left intact files. It writes the
+superblock in pieces, as `e2fsck` does, so a kill between those leaves a wrong checksum that needs an operator.

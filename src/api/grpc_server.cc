@@ -36,8 +36,7 @@ GrpcServer::~GrpcServer() {
 }
 
 Result<> GrpcServer::start_serving(UringEventLoop& loop, const std::string& address,
-                                   grpc::Service& service,
-                                   Authenticator& authenticator) {
+                                   grpc::Service& service, Authenticator& authenticator) {
   grpc::ServerBuilder builder;
   acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
@@ -65,7 +64,8 @@ Result<> GrpcServer::start_serving(UringEventLoop& loop, const std::string& addr
       .map([this](std::unique_ptr<Listener> listener) { listener_ = std::move(listener); });
 }
 
-void GrpcServer::add_connection(const FileDescriptor& socket, Authenticator& authenticator, Instant now) {
+void GrpcServer::add_connection(const FileDescriptor& socket, Authenticator& authenticator,
+                                Instant now) {
   grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
   parameters.fd = fcntl(socket.get(), F_DUPFD_CLOEXEC, 0);  // gRPC closes it.
   if (parameters.fd < 0 || parameters.fd > kMaxReplacementDescriptorNumber ||

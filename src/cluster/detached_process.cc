@@ -87,9 +87,9 @@ Result<pid_t> spawn_child(const std::vector<std::string>& command, const ChildFi
     return pointers;
   };
   pid_t pid = 0;
-  const int error =
-      posix_spawnp(&pid, command[0].c_str(), &actions, &attributes,
-                   list_pointers(command, nullptr).data(), list_pointers(variables, environ).data());
+  const int error = posix_spawnp(&pid, command[0].c_str(), &actions, &attributes,
+                                 list_pointers(command, nullptr).data(),
+                                 list_pointers(variables, environ).data());
   if (error != 0) {
     return make_error(ErrorCode::kFailedPrecondition, "cannot run {}: {}", command[0],
                       std::strerror(error));

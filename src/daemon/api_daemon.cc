@@ -32,9 +32,7 @@ Result<> ApiDaemon::run_daemon() const {
                                   manager_addresses, authenticator);
   const std::unique_ptr<grpc::Service> service = api::make_provisioning_service(forwarder);
   api::GrpcServer server;
-  return server
-      .start_serving((*process)->get_loop(), listen_address, *service,
-                     authenticator)
+  return server.start_serving((*process)->get_loop(), listen_address, *service, authenticator)
       .and_then([&] {
         spdlog::info("starting the API on {}", listen_address);
         return (*process)->run_loop();
