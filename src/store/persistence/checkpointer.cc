@@ -85,7 +85,11 @@ uint64_t Checkpointer::get_journal_limit() const {
   // A journal of full records would otherwise queue several times its size in memory.
   const bool is_queue_full = queued_bytes_ >= kFullQueueCheckpoints * max_checkpoint_bytes_ &&
                              durable_position_ > superblock_.journal_start;
-  return superblock_.journal_start + (is_queue_full ? 0 : geometry_.journal.block_count);
+  const uint64_t limit =
+      superblock_.journal_start + (is_queue_full ? 0 : geometry_.journal.block_count);
+  return superblock_.format_version < version_rise_.version
+             ? std::min(limit, version_rise_.journal_position)
+             : limit;
 }
 
 void Checkpointer::request_images() {
@@ -164,24 +168,35 @@ void Checkpointer::run_step(std::unique_ptr<BackgroundScheduler::Permit> permit)
   next.log_start = replay_starts_.advance_start(next.pass_cursor).value_or(next.log_start);
   const Buffer pages = encode_pages(std::span(bytes).first(size), start_mark, next.last_page_hash);
   bytes.erase(bytes.begin(), bytes.begin() + static_cast<ptrdiff_t>(size));
+  replay_starts_.add_pages(next.log_end, pages.get_bytes());
   next.log_end += pages.size() / kBlockSize;
 
   const bool is_last = bytes.empty() && checkpoint_->remaining_frame_count == 0;
+  std::vector<BlockWrite> writes{{run.first_block, pages.size() / kBlockSize, {pages}}};
+  if (is_last && next.format_version >= kLogParityVersion) {
+    const Buffer parity = Buffer::copy_from(replay_starts_.get_parity().get_bytes());
+    next.log_parity = {LogParity::get_next_first_block(superblock_),
+                       compute_hash(parity.get_bytes())};
+    writes.push_back({next.log_parity.block, LogParity::kBlockCount, {parity}});
+  }
   if (permit) {
     constexpr size_t kOperationCost = BackgroundScheduler::kOperationCostBytes;
-    permit->set_cost(pages.size() + kOperationCost +
-                     (is_last ? kSuperblockCopyCount * (kBlockSize + kOperationCost) : 0));
+    size_t cost = is_last ? kSuperblockCopyCount * (kBlockSize + kOperationCost) : 0;
+    for (const BlockWrite& write : writes) {
+      cost += write.block_count * kBlockSize + kOperationCost;
+    }
+    permit->set_cost(cost);
   }
-  device_.write_blocks(run.first_block, {pages}, IoClass::kBackground,
-                       [this, is_last, permit = std::move(permit)]() mutable {
-                         if (is_last) {
-                           commit_checkpoint(std::move(permit));
-                           return;
-                         }
-                         permit.reset();
-                         is_writing_ = false;
-                         schedule_step();
-                       });
+  device_.write_scattered_blocks(std::move(writes), IoClass::kBackground,
+                                 [this, is_last, permit = std::move(permit)]() mutable {
+                                   if (is_last) {
+                                     commit_checkpoint(std::move(permit));
+                                     return;
+                                   }
+                                   permit.reset();
+                                   is_writing_ = false;
+                                   schedule_step();
+                                 });
 }
 
 bool Checkpointer::start_checkpoint() {
@@ -201,12 +216,15 @@ bool Checkpointer::start_checkpoint() {
     size += frame.bytes.size();
     ++frame_count;
   }
+  if (frames_[frame_count - 1].journal_end >= version_rise_.journal_position) {
+    format_version_ = std::max(format_version_, version_rise_.version);
+  }
   if (!space_.allocate_pages(superblock_, count_pages(size))) {
     report_exhaustion();
     return false;
   }
   checkpoint_ = {superblock_, frame_count};
-  is_checkpoint_requested_ = false;
+  is_checkpoint_requested_ = format_version_ < version_rise_.version;
   checkpoint_->superblock.write_count += 1;
   checkpoint_->superblock.format_version = format_version_;
   image_debt_bytes_ += kPaddingDebtBytes;
