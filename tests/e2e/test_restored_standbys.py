@@ -3,25 +3,14 @@
 import os
 import shutil
 import time
-from typing import Callable
 
-from known_issues.backup_steps import (
-    GROUP, OFFSITE, add_directory_repository, create_backup, run_backup_command)
+from known_issues.backup_steps import GROUP, OFFSITE, create_backup, run_backup_command
+from known_issues.standby_steps import NAMES, MakeCluster, start_sites
 from known_issues.steps import BLOCK_BYTES, attach_volume
 from support.catalog_backup import back_up_catalog
 from support.cluster import MIB, Cluster, assert_failure, wait_until
 
-MakeCluster = Callable[[str], Cluster]
-NAMES = ("db-data", "db-log")
 MAX_LAG = ("--max-lag", "10s")
-
-
-def start_sites(make_cluster: MakeCluster) -> list[Cluster]:
-    sites = [make_cluster("first"), make_cluster("second")]
-    for site in sites:
-        site.start_cluster(nodes=3, capacity="64MiB")
-        add_directory_repository(site, site.directory.parent / "offsite")
-    return sites
 
 
 def corrupt_block(site: Cluster, block: bytes) -> None:
