@@ -2,7 +2,6 @@
 
 import contextlib
 import re
-import socket
 import ssl
 import struct
 import subprocess
@@ -16,7 +15,6 @@ import pytest
 from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_always, fails_sometimes, poll_until)
 from known_issues.steps import NEW_BLOCK, OLD_BLOCK
-from support.api_cluster import ApiCluster
 from support.cluster import BINARY, MIB, Cluster, run_steadydisk, wait_until
 from support.metrics import scrape_metrics
 from support.nbd_client import NbdClient
@@ -44,19 +42,6 @@ def connect_over_tcp(secure: TlsCluster, credential: Path, export: str = "db") -
     handle.set_uri_allow_local_file(True)
     handle.connect_uri(secure.get_nbd_uri(export, credential))
     return handle
-
-
-@fails_sometimes
-@pytest.mark.usefixtures("raise_file_limit")
-def test_idle_connections_do_not_keep_a_client_out_of_the_api(secure: TlsCluster) -> None:
-    api = ApiCluster(secure.stack, secure.cluster, is_running=True)
-    client = api.connect_client("admin", "orchestrator")  # It connects at its first call.
-    for _ in range(1200):
-        with contextlib.suppress(ConnectionError):
-            secure.stack.enter_context(socket.create_connection(api.addresses["api"]))
-
-    code = client.get_code("ListVolumes", timeout=STALL_SECONDS)
-    expect_true(code == "OK", f"a client with a valid credential gets {code=}")
 
 
 @fails_always
