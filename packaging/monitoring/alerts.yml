@@ -62,6 +62,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.node }} is {{ $labels.state }}"}
+      - alert: SteadydiskNodeFault
+        expr: steadydisk_node_fault == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.node }} runs, but cannot serve: {{ $labels.fault }}"}
       - alert: SteadydiskDuplicateProcess
         expr: steadydisk_duplicate_processes > 0
         labels: {severity: warning}
@@ -99,7 +104,7 @@ groups:
         expr: steadydisk_used_ratio_after_failure > 0.85 or steadydisk_used_bytes / steadydisk_capacity_bytes > 0.8
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "The cluster is {{ $value | humanizePercentage }} full, now or after the loss of its largest host or rack"}
+        annotations: {summary: "The cluster is {{ $value | humanizePercentage }} full, now or after the loss of its largest node, host or rack"}
       - alert: SteadydiskMetadataLow
         expr: steadydisk_node_metadata_bytes / steadydisk_node_metadata_limit_bytes > 0.8
         for: 15m

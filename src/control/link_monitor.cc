@@ -60,7 +60,10 @@ proto::LinkReport LinkMonitor::make_report() const {
     if (silence >= kPingTimeout) {
       report.add_silent_node_ids(node_id);
     }
-    if (silence >= kUnavailabilityDelay) {
+    // On a saturated link, the ping waits behind requests that are being answered.
+    if (silence >= kUnavailabilityDelay &&
+        !(get_last_answer_time &&
+          get_last_answer_time(node_id) > loop_.get_time() - kUnavailabilityDelay)) {
       report.add_unreachable_node_ids(node_id);
     }
   }

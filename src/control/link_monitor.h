@@ -23,7 +23,7 @@ class LinkMonitor {
   void set_monitored(NodeId node_id, bool is_monitored);
   void record_reply(NodeId node_id) { silence_start_ticks_.erase(node_id); }
   // Optional. When that connection last carried the answer to a request, which replaces a ping.
-  absl::AnyInvocable<Instant(NodeId)> get_last_answer_time;
+  absl::AnyInvocable<Instant(NodeId) const> get_last_answer_time;
   proto::LinkReport make_report() const;
   // The longest time from the failure of a link until make_report() lists its node as silent.
   static Duration get_detection_delay(size_t node_count);

@@ -64,7 +64,11 @@ Result<> ManagerDaemon::run_daemon() {
   spdlog::info("starting manager {} on {}", manager.name, manager.listen_address);
   Manager service((*process)->get_runtime(), **store, manager,
                   (*process)->make_fatal_error_handler());
-  return (*process)->run_loop();
+  return (*process)->run_loop().map([&] {
+    UringEventLoop& loop = (*process)->get_loop();
+    service.stop_service([&loop] { loop.stop(); });
+    loop.run();
+  });
 }
 
 }  // namespace steadydisk

@@ -38,6 +38,12 @@ Manager::Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options,
 
 Manager::~Manager() = default;
 
+void Manager::stop_service(Callback<> on_done) {
+  stop_leading();
+  election_.reset();
+  control_hosts_->announce_stop(std::move(on_done));
+}
+
 void Manager::start_campaign() {
   create_writer();
   mirror_ = std::make_unique<CatalogMirror>(

@@ -34,6 +34,10 @@ class Manager {
           Callback<const Error&> on_fatal_error);
   ~Manager();
 
+  // Ends all service, and tells the other managers, so that the status shows it at once. `on_done`
+  // runs within `leader_timeout`.
+  void stop_service(Callback<> on_done);
+
   // True once this manager has won the election and loaded the catalog.
   bool is_leader() const { return is_leader_; }
 

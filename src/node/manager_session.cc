@@ -56,6 +56,10 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   report.set_revert_cursor(status.revert_cursor);
   report.mutable_lagging_member_ids()->Add(status.lagging_member_ids.begin(),
                                            status.lagging_member_ids.end());
+  report.mutable_delayed_member_ids()->Add(status.delayed_member_ids.begin(),
+                                           status.delayed_member_ids.end());
+  report.set_is_recovering(status.is_recovering);
+  report.set_is_base_copy_failing(status.is_base_copy_failing);
   if (status.repair != RepairStatus{}) {
     fill_repair_report(status.repair, *report.mutable_repair());
   }
@@ -514,6 +518,7 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   heartbeat.mutable_mark()->set_start_count(durable_start_count_);
   heartbeat.mutable_mark()->set_journal_sequence(store.get_journal_sequence());
   heartbeat.set_failure(failure_);
+  heartbeat.set_write_stall_seconds(store.get_statistics().write_stall_seconds);
   if (parts_.context.may_have_former_disk && failure_.empty()) {
     parts_.context.may_have_former_disk = parts_.replicas.has_rolled_back_voter();
   }

@@ -70,6 +70,7 @@ struct Node::Services {
     for (const PeerAddress& peer : identity.peers) {
       peer_monitor.set_peer_present(peer.node_id, peer.node_id != identity.node_id);
     }
+    peer_monitor.list_group_peers = [this] { return replicas.list_voter_nodes(); };
     peer_monitor.update_monitored_peers();
   }
 

@@ -2,6 +2,7 @@
 
 #include "base/rare_path.h"
 #include "control/control_frame.h"
+#include "control/volume_availability.h"
 #include "discovery/address_hash.h"
 #include "discovery/discovery.pb.h"
 
@@ -21,6 +22,11 @@ constexpr Duration kSilentLinkTimeout = 3s;
 // An acknowledgement is not piggybacked behind a large entry, or on a link that may be broken.
 constexpr size_t kMaxPiggybackQueuedBytes = 96 << 10;
 constexpr Duration kMaxPiggybackReplyAge = 2ms;
+
+bool has_device_fault(const StoreStatistics& statistics) {
+  return statistics.is_device_unreadable ||
+         1s * statistics.write_stall_seconds >= kUnavailabilityDelay;
+}
 
 }  // namespace
 
@@ -84,7 +90,7 @@ void NodeTransport::announce_space_level() {
     space_timer_.start(kSpacePollInterval, [this] { announce_space_level(); });
   }
   // Primaries ignore the level of a backup that lags, but it cannot lag while they refuse writes.
-  if (level != SpaceLevel::kAvailable && store_.get_statistics().is_device_unreadable) {
+  if (level != SpaceLevel::kAvailable && has_device_fault(store_.get_statistics())) {
     level = SpaceLevel::kAvailable;
   }
   const SpaceNotice notice{level, level == SpaceLevel::kAvailable ? SpaceResource::kUnknown

@@ -9,6 +9,9 @@ namespace {
 // Between the first pings of two assigned peers. Each needs a handshake, and most assignments last
 // only briefly while many nodes register.
 constexpr Duration kNewLinkInterval = 1s;
+// In each kNewLinkInterval, the whole cluster pings this many idle links, but each node at least
+// one.
+constexpr size_t kClusterRotationLinkCount = 64;
 
 }  // namespace
 
@@ -35,12 +38,34 @@ void PeerMonitor::set_assigned_peers(std::set<NodeId> node_ids) {
   update_monitored_peers();
 }
 
+std::set<NodeId> PeerMonitor::advance_rotation() {
+  std::set<NodeId> node_ids;
+  if (!list_group_peers || !assigned_ids_ || runtime_.loop.get_time() < next_rotation_time_) {
+    return node_ids;
+  }
+  next_rotation_time_ = runtime_.loop.get_time() + kNewLinkInterval;
+  if (group_peer_ids_.upper_bound(last_rotated_id_) == group_peer_ids_.end()) {
+    group_peer_ids_ = list_group_peers();
+    last_rotated_id_ = 0;
+  }
+  const size_t link_count = std::max<size_t>(1, kClusterRotationLinkCount / peers_.size());
+  for (auto next = group_peer_ids_.upper_bound(last_rotated_id_);
+       next != group_peer_ids_.end() && node_ids.size() < link_count; ++next) {
+    last_rotated_id_ = *next;
+    if (const auto peer = peers_.find(*next); peer != peers_.end() && !peer->second.is_monitored) {
+      node_ids.insert(*next);
+    }
+  }
+  return node_ids;
+}
+
 void PeerMonitor::update_monitored_peers() {
   const Instant now = runtime_.loop.get_time();
   // A manager of release 0.2.1 takes a down node that a report omits for reachable.
   const bool needs_mesh = peers_.size() <= kMaxMeshPeerCount ||
                           runtime_.versions.get_cluster_version() <= kPreviousVersion;
   const proto::LinkReport report = links_.make_report();
+  const std::set<NodeId> rotated_ids = needs_mesh ? std::set<NodeId>() : advance_rotation();
   unpinged_ids_.clear();
   for (auto& [node_id, peer] : peers_) {
     const uint64_t request_count = transport_.get_request_count(node_id);
@@ -53,9 +78,11 @@ void PeerMonitor::update_monitored_peers() {
       next_link_time_ = now + kNewLinkInterval;
     }
     // A broken link stays in the report after its groups have become idle.
-    const bool is_monitored =
-        needs_mesh || is_observed || peer.last_request_time > now - kRecentRequestAge ||
-        (request_count > 0 && std::ranges::binary_search(report.silent_node_ids(), node_id));
+    const bool is_monitored = needs_mesh || is_observed ||
+                              peer.last_request_time > now - kRecentRequestAge ||
+                              rotated_ids.contains(node_id) ||
+                              ((request_count > 0 || group_peer_ids_.contains(node_id)) &&
+                               std::ranges::binary_search(report.silent_node_ids(), node_id));
     // Until the first assignment, the manager may rely on that of the node's previous process.
     if (!is_monitored && (!assigned_ids_ || assigned_ids_->contains(node_id))) {
       unpinged_ids_.push_back(node_id);

@@ -78,6 +78,16 @@ void ReplicaSet::delete_replica(MemberId member_id) {
   }
 }
 
+std::set<NodeId> ReplicaSet::list_voter_nodes() const {
+  std::set<NodeId> node_ids;
+  for (const auto& [member_id, replica] : replicas_) {
+    for (const Member& voter : replica.get_applied_state().head.membership.voters) {
+      node_ids.insert(voter.node_id);
+    }
+  }
+  return node_ids;
+}
+
 bool ReplicaSet::has_rolled_back_voter() const {
   return std::ranges::any_of(replicas_, [](const auto& entry) {
     const std::optional<RestartRecord>& restart =

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "node/deleted_members.h"
 #include "replication/replica.h"
@@ -35,6 +36,8 @@ class ReplicaSet {
   // Omits the voters for which `is_exempt`. They continue as in a restart without a manager.
   void compare_with_record(StoreMark recorded_mark, absl::FunctionRef<bool(MemberId)> is_exempt);
   bool has_rolled_back_voter() const;
+  // The nodes of all voters of the members' groups.
+  std::set<NodeId> list_voter_nodes() const;
   // Every member falls silent, and clients are refused.
   void stop_replicas();
   // The members with a recovery that must not span a rise of the cluster version.

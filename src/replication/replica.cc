@@ -696,10 +696,15 @@ void Replica::update_status() {
                               (!head.membership.is_joint() ||
                                contains_member(head.membership.outgoing_voters, context_.self.id));
   status.needs_rollback_record = restart_check_ && restart_check_->needs_rollback_record();
+  status.is_recovering = restart_check_ != nullptr && status.can_vote;
+  if (primary_) {
+    status.delayed_member_ids = primary_->list_delayed_members();
+  }
   status.grant = head.fence.attachment.grant;
   if (head.base_state != BaseState::kNone) {
     status.base_cursor = get_base_end(context_);
     status.needs_origin = base_copier_ && base_copier_->needs_origin();
+    status.is_base_copy_failing = base_copier_ && base_copier_->is_failing();
   }
   if (head.fence.revert_epoch) {
     status.revert_grant = head.fence.attachment.grant;

@@ -37,6 +37,9 @@ struct ReplicaStatus {
   RepairStatus repair;
   bool is_committed_voter = false;
   uint64_t grant = 0;
+  std::vector<MemberId> delayed_member_ids;
+  bool is_recovering = false;
+  bool is_base_copy_failing = false;
 
   bool operator==(const ReplicaStatus&) const = default;
 };

@@ -70,9 +70,19 @@ std::unique_ptr<Device> SimulatedDisk::open_device(SimulatedProcess& process) {
 
 void SimulatedDisk::set_hanging(bool is_hanging) {
   if (std::exchange(is_hanging_, is_hanging) && !is_hanging) {
-    for (const auto& [id, operation] : operations_) {
-      schedule_operation(id);
-    }
+    reschedule_operations();
+  }
+}
+
+void SimulatedDisk::set_writes_hanging(bool are_hanging) {
+  if (std::exchange(are_writes_hanging_, are_hanging) && !are_hanging) {
+    reschedule_operations();
+  }
+}
+
+void SimulatedDisk::reschedule_operations() {
+  for (const auto& [id, operation] : operations_) {
+    schedule_operation(id);
   }
 }
 
@@ -159,7 +169,8 @@ void SimulatedDisk::schedule_operation(uint64_t id) {
 }
 
 void SimulatedDisk::complete_operation(uint64_t id) {
-  if (is_hanging_ || !operations_.contains(id)) {
+  if (is_hanging_ || !operations_.contains(id) ||
+      (are_writes_hanging_ && operations_.at(id).kind != Operation::Kind::kRead)) {
     return;
   }
   Operation operation = std::move(operations_.extract(id).mapped());

@@ -57,6 +57,8 @@ class SimulatedDisk {
   // While the disk hangs, no operation takes effect or completes.
   void set_hanging(bool is_hanging);
   bool is_hanging() const { return is_hanging_; }
+  // The same for writes and flushes only.
+  void set_writes_hanging(bool are_hanging);
   // Each sector that is not durable keeps one of the values it has had since it last was.
   // One of them may be garbled instead. Operations in flight never complete.
   void lose_power();
@@ -94,6 +96,7 @@ class SimulatedDisk {
 
   void submit_operation(Operation operation);
   void schedule_operation(uint64_t id);
+  void reschedule_operations();
   void complete_operation(uint64_t id);
   void abandon_operations(const OpenDevice* device);
   // Executes a prefix of `operation`, possibly an empty one. Returns what the kernel would.
@@ -113,6 +116,7 @@ class SimulatedDisk {
   Statistics statistics_;
   Callback<std::span<const std::byte>> on_block_durable_ = [](auto) {};
   bool is_hanging_ = false;
+  bool are_writes_hanging_ = false;
   Duration idle_time_{};  // The elapsed time at which the FIFO queue becomes empty.
   Image image_;
   std::map<uint64_t, std::vector<OverwrittenBlock>> volatile_history_;

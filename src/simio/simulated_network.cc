@@ -47,7 +47,17 @@ void SimulatedNetwork::set_ports_blocked(const std::string& host, bool is_blocke
   }
 }
 
+void SimulatedNetwork::set_connections_blocked(const std::string& client, const std::string& server,
+                                               bool is_blocked) {
+  if (is_blocked) {
+    blocked_connections_.emplace(client, server);
+  } else if (blocked_connections_.erase({client, server}) > 0) {
+    resume_transmission();
+  }
+}
+
 void SimulatedNetwork::heal_partitions() {
+  blocked_connections_.clear();
   port_blocked_hosts_.clear();
   blocked_links_.clear();
   resume_transmission();
@@ -124,8 +134,8 @@ void SimulatedNetwork::complete_handshake(const std::shared_ptr<SimulatedSocket>
     return;
   }
   const std::string& host = hosts_by_address_[address];
-  if (are_ports_blocked(host) || !is_reachable(client->get_host(), host) ||
-      !is_reachable(host, client->get_host())) {
+  if (are_connections_blocked(client->get_host(), host) ||
+      !is_reachable(client->get_host(), host) || !is_reachable(host, client->get_host())) {
     blocked_handshakes_.emplace_back(
         [this, client, address] { complete_handshake(client, address); });
     return;

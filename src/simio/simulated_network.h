@@ -42,6 +42,13 @@ class SimulatedNetwork {
   bool are_ports_blocked(const std::string& host) const {
     return port_blocked_hosts_.contains(host);
   }
+  // The same for the connections that host `client` opens to host `server`.
+  void set_connections_blocked(const std::string& client, const std::string& server,
+                               bool is_blocked);
+  bool are_connections_blocked(const std::string& client, const std::string& server) const {
+    return are_ports_blocked(server) ||
+           (!blocked_connections_.empty() && blocked_connections_.contains({client, server}));
+  }
   void heal_partitions();
   // Breaks the connections of `host`, with `other_host` or by default with anyone. Bytes in
   // flight are lost, and both ends get on_close.
@@ -75,6 +82,7 @@ class SimulatedNetwork {
   SimulatedWorld& world_;
   Options options_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::set<std::pair<std::string, std::string>> blocked_connections_;
   std::map<std::string, Duration> host_delays_;
   std::set<std::string> powered_off_hosts_;
   std::set<std::string> port_blocked_hosts_;

@@ -171,7 +171,8 @@ void SimulatedSocket::transmit_segment(Bytes bytes) {
 void SimulatedSocket::move_arrived_segments() {
   const auto peer = peer_.lock();
   if (peer == nullptr || !network_.is_reachable(host_, peer_host_) ||
-      network_.are_ports_blocked(is_accepted_ ? host_ : peer_host_)) {
+      network_.are_connections_blocked(is_accepted_ ? peer_host_ : host_,
+                                       is_accepted_ ? host_ : peer_host_)) {
     return;
   }
   while (!in_flight_.empty() && in_flight_.front().arrival_time <= world_.get_elapsed_time()) {

@@ -37,6 +37,7 @@ struct StoreStatistics {
   uint64_t metadata_capacity_bytes = 0;
   uint64_t history_bytes = 0;  // The part of metadata_bytes that get_max_history_bytes() bounds.
   bool is_device_unreadable = false;  // See probe_device().
+  uint32_t write_stall_seconds = 0;   // Likewise.
 };
 
 // All replicas on one device. Call it on the device's event loop. Destroying it is a crash.
@@ -75,7 +76,7 @@ class BlockStore {
   // Verifies the superblocks, the journal and the checkpoint log in background steps, and rewrites
   // what is damaged. Does nothing while that is in progress.
   virtual void scrub_metadata() = 0;
-  // Call once a second, to learn whether the device hangs or fails every read. The store fails with
+  // Call once a second, to learn whether the device's reads and writes work. The store fails with
   // kAlreadyExists if another process has opened or formatted the device.
   virtual void probe_device() = 0;
 

@@ -98,7 +98,8 @@ StoreStatistics DeviceBlockStore::get_statistics() const {
           .damaged_metadata_block_count = core_->metadata_scrubber->get_damaged_block_count(),
           .metadata_capacity_bytes = account.metadata.capacity_bytes,
           .history_bytes = core_->state.get_usage().history_bytes,
-          .is_device_unreadable = core_->device.get_probe().is_device_unreadable()};
+          .is_device_unreadable = core_->device.get_probe().is_device_unreadable(),
+          .write_stall_seconds = core_->device.get_probe().get_write_stall_seconds()};
 }
 
 }  // namespace steadydisk

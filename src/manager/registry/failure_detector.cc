@@ -31,7 +31,8 @@ constexpr Duration kMassFailureHoldTime = 30s;
 // A timeout grows by this multiple of the heartbeats' jitter, which halves in about 4 s.
 constexpr int kJitterRatio = 4;
 constexpr Duration kJitterDecayTime = 6400ms;
-constexpr Duration kIdleAllowance = 20ms;  // The most that a cluster without overload shows.
+constexpr Duration kIdleAllowance = 20ms;     // The most that a cluster without overload shows.
+constexpr int kMaxConsultedGatewayCount = 8;  // Bounds the work of a tick while all nodes are down.
 
 // Reorders `values`, which is not empty.
 Duration find_median(std::vector<Duration>& values) {
@@ -74,6 +75,28 @@ bool is_silence_widespread(const ClusterState& state) {
   const size_t silent_host_count = hosts.size() - live_hosts.size();
   return exceeds_limit(silent_node_count, node_count) ||
          (silent_host_count > 2 && exceeds_limit(silent_host_count, hosts.size()));
+}
+
+// A gateway pings every node. Its report matters only if no node could relay this one's heartbeats.
+bool is_reached_only_by_gateway(const ClusterState& state, const NodeState& node) {
+  if (node.liveness != NodeState::Liveness::kDown || node.record.is_replaced() ||
+      std::ranges::any_of(node.observer_ids,
+                          [&](NodeId id) { return state.get_node(id).is_up(); })) {
+    return false;
+  }
+  int gateway_count = 0;
+  for (const auto& [name, gateway] : state.get_gateways()) {
+    if (!gateway.is_up() || !gateway.presence.links) {
+      continue;
+    }
+    if (!std::ranges::binary_search(gateway.presence.links->silent_node_ids(), node.record.id())) {
+      return true;
+    }
+    if (++gateway_count == kMaxConsultedGatewayCount) {
+      break;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -249,6 +272,7 @@ void FailureDetector::detect_silence() {
     if (node.relay_time && (!node.is_down() || now - *node.relay_time >= kUnavailabilityDelay)) {
       node.relay_time.reset();
     }
+    node.is_reached_only_by_gateway = is_reached_only_by_gateway(context_.state, node);
   }
   for (auto& [name, gateway] : context_.state.get_gateways()) {
     if (now - gateway.presence.last_message_time >= context_.options.gateway_timeout &&

@@ -183,6 +183,7 @@ void HealthMonitor::assign_probe_targets() {
     history.previous_probe_target_ids.swap(history.probe_target_ids);
     history.probe_target_ids.clear();
     node.observer_ids.clear();
+    node.observed_ids.clear();
     if (!node.record.is_replaced()) {
       ring.push_back(&node);
     }
@@ -195,16 +196,47 @@ void HealthMonitor::assign_probe_targets() {
     absl::InlinedVector<std::string_view, kObserversPerNode + 1> hosts = {
         ring[index]->record.host()};
     for (size_t offset = 1; offset < end_offset && hosts.size() <= kObserversPerNode; ++offset) {
-      const NodeState& observer = *ring[(index + offset) % ring.size()];
+      NodeState& observer = *ring[(index + offset) % ring.size()];
       if (observer.is_up() && std::ranges::count(hosts, observer.record.host()) == 0) {
         hosts.push_back(observer.record.host());
-        NodeHistory& history = histories_[observer.record.id() - 1];
-        history.probe_target_ids.push_back(ring[index]->record.id());
-        // The LinkReport of a new observer covers the node only once its notice has arrived.
-        if (std::ranges::count(history.previous_probe_target_ids, ring[index]->record.id()) > 0) {
-          ring[index]->observer_ids.push_back(observer.record.id());
-        }
+        assign_probe_target(observer, *ring[index]);
       }
+    }
+  }
+  for (size_t index = 0; index < ring.size(); ++index) {
+    add_missing_probe_targets(ring, index, end_offset);
+  }
+}
+
+void HealthMonitor::assign_probe_target(NodeState& observer, NodeState& target) {
+  NodeHistory& history = histories_[observer.record.id() - 1];
+  history.probe_target_ids.push_back(target.record.id());
+  // The LinkReport of a new observer covers the node only once its notice has arrived.
+  if (std::ranges::count(history.previous_probe_target_ids, target.record.id()) > 0) {
+    target.observer_ids.push_back(observer.record.id());
+    observer.observed_ids.push_back(target.record.id());
+  }
+}
+
+// A node that follows another of its host in the ring has few targets or none, but only the probes
+// of two other hosts show that it can open connections.
+void HealthMonitor::add_missing_probe_targets(const std::vector<NodeState*>& ring, size_t index,
+                                              size_t end_offset) {
+  NodeState& observer = *ring[index];
+  absl::InlinedVector<std::string_view, kObserversPerNode + 1> hosts = {observer.record.host()};
+  const auto add_host = [&](const NodeState& target) {
+    const bool is_new = target.is_up() && std::ranges::count(hosts, target.record.host()) == 0;
+    if (is_new) {
+      hosts.push_back(target.record.host());
+    }
+    return is_new;
+  };
+  for (const NodeId id : histories_[observer.record.id() - 1].probe_target_ids) {
+    add_host(context_.state.get_node(id));
+  }
+  for (size_t offset = 1; observer.is_up() && offset < end_offset && hosts.size() <= 2; ++offset) {
+    if (NodeState& target = *ring[(index + ring.size() - offset) % ring.size()]; add_host(target)) {
+      assign_probe_target(observer, target);
     }
   }
 }

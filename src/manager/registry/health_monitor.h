@@ -49,6 +49,9 @@ class HealthMonitor {
   HealthVerdict add_own_measurements(const NodeState& node, HealthVerdict observed);
   void apply_verdict(NodeState& node, HealthVerdict verdict);
   void assign_probe_targets();
+  void assign_probe_target(NodeState& observer, NodeState& target);
+  void add_missing_probe_targets(const std::vector<NodeState*>& ring, size_t index,
+                                 size_t end_offset);
   void send_notices(const Verdicts& verdicts);
   void send_notice(const ProcessPresence& presence, const proto::HealthNotice& notice);
 

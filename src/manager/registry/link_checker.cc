@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kResendInterval = 500ms;
 // A gateway repeats one LinkReport for 500 ms.
 constexpr Duration kMaxReportAge = 600ms;
-// From the hang of an idle device until its node has set `is_device_unreadable`.
+// From the hang of an idle device until its node reports that, for reads or for writes.
 constexpr Duration kMaxHangDetectionDelay = 4s;
 constexpr uint64_t kMinToken = uint64_t{1} << 62;
 
@@ -39,7 +39,7 @@ std::vector<const GatewayState*> list_running_gateways(const LeaderContext& cont
 
 bool is_device_confirmed_by_report(const NodeState& node, Instant start_time) {
   return node.presence.last_message_time >= start_time + kMaxHangDetectionDelay + kMaxReportAge &&
-         !node.statistics.is_device_unreadable();
+         !node.statistics.is_device_unreadable() && node.write_stall < kUnavailabilityDelay;
 }
 
 }  // namespace

@@ -110,6 +110,8 @@ bool store_report(GroupEntry& group, Member member, const proto::ReplicaReport& 
                       .needs_origin = report.needs_origin(),
                       .is_committed_voter = report.is_committed_voter(),
                       .has_unverified_history = report.has_unverified_history(),
+                      .is_recovering = report.is_recovering(),
+                      .is_base_copy_failing = report.is_base_copy_failing(),
                       .term = report.term(),
                       .membership_version = report.membership_version(),
                       .used_bytes = report.used_bytes(),
@@ -118,7 +120,9 @@ bool store_report(GroupEntry& group, Member member, const proto::ReplicaReport& 
                       .revert_cursor = report.revert_cursor(),
                       .base_cursor = report.base_cursor(),
                       .lagging_member_ids = {report.lagging_member_ids().begin(),
-                                             report.lagging_member_ids().end()}};
+                                             report.lagging_member_ids().end()},
+                      .delayed_member_ids = {report.delayed_member_ids().begin(),
+                                             report.delayed_member_ids().end()}};
   if (report.has_repair()) {
     latest.repair = std::make_shared<proto::RepairReport>(report.repair());
   }
@@ -472,6 +476,7 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
   node->failure = heartbeat.failure();
   node->presence.record_duplicate_report(heartbeat.duplicate_location());
   node->statistics = heartbeat.statistics();
+  record_write_stall(context_, *node, heartbeat);
   if (heartbeat.has_links()) {
     node->presence.links = heartbeat.links();
   }

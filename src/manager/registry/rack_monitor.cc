@@ -32,6 +32,7 @@ void RackMonitor::update_racks() {
   for (NodeState& node : context_.state.get_nodes()) {
     if (node.record.is_replaced() || node.record.rack().empty()) {
       node.is_rack_silent = node.is_rack_returning = node.is_awaited_with_rack = false;
+      node.rack_wait_start_time.reset();
     } else {
       racks[node.record.rack()].push_back(&node);
     }
@@ -48,20 +49,25 @@ void RackMonitor::update_rack(const std::string& rack, std::span<NodeState* cons
   const bool was_silent = std::ranges::any_of(nodes, &NodeState::is_rack_silent);
   const bool is_silent = are_all_absent && (was_silent || has_members_on_several_hosts(nodes));
   working_rack_count_ += are_all_absent ? 0 : 1;
-  Outage& outage = outages_[rack];
+  Instant& last_silent_time = last_silent_times_[rack];
   if (is_silent && !was_silent) {
     spdlog::warn("rack '{}' is silent; its data is rebuilt after rack_timeout", rack);
-    outage.start_time = now;
   }
   if (is_silent) {
-    outage.last_silent_time = now;
+    last_silent_time = now;
   }
   for (NodeState* node : nodes) {
     node->is_rack_returning = !is_silent && (node->is_rack_silent || node->is_rack_returning) &&
-                              is_absent(node) && now - outage.last_silent_time < kRackReturnTimeout;
+                              is_absent(node) && now - last_silent_time < kRackReturnTimeout;
     node->is_rack_silent = is_silent;
+    // Further outages of the rack do not extend the wait for a node that has not returned since.
+    if (!is_absent(node)) {
+      node->rack_wait_start_time.reset();
+    } else if (is_silent && !node->rack_wait_start_time) {
+      node->rack_wait_start_time = now;
+    }
     node->is_awaited_with_rack = (is_silent || node->is_rack_returning) &&
-                                 now - outage.start_time < context_.options.rack_timeout;
+                                 now - *node->rack_wait_start_time < context_.options.rack_timeout;
   }
 }
 

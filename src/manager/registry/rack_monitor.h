@@ -9,7 +9,7 @@
 namespace steadydisk {
 
 // Treats the silence of a whole rack of several hosts as one event, which is likely to end with
-// every disk intact. It is the only writer of the three rack flags of NodeState.
+// every disk intact. It is the only writer of the rack fields of NodeState.
 // See journal/rack-outages.md.
 class RackMonitor {
  public:
@@ -21,15 +21,10 @@ class RackMonitor {
   size_t get_working_rack_count() const { return working_rack_count_; }
 
  private:
-  struct Outage {
-    Instant start_time;
-    Instant last_silent_time;
-  };
-
   void update_rack(const std::string& rack, std::span<NodeState* const> nodes);
 
   const LeaderContext& context_;
-  std::map<std::string, Outage> outages_;  // The latest of each rack.
+  std::map<std::string, Instant> last_silent_times_;  // By rack.
   size_t working_rack_count_ = 0;
 };
 

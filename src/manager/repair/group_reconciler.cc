@@ -109,6 +109,20 @@ std::array<bool, kReplicaCount> find_current_histories(const GroupEntry& group,
   return is_current;
 }
 
+// A voter of this clone that fails to fetch is then at fault itself.
+bool is_origin_copied_and_current(const ClusterState& state, const GroupEntry& group,
+                                  const GroupHealth& health) {
+  const GroupEntry* origin = find_origin_group(state, group);
+  if (origin == nullptr || std::ranges::none_of(health.voters, [](const MemberHealth& voter) {
+        return voter.report->base_cursor == kBlocksPerGroup;
+      })) {
+    return false;
+  }
+  const GroupHealth origin_health = assess_group(state, *origin);
+  return std::ranges::any_of(origin_health.voters, &MemberHealth::is_current) &&
+         !has_unrepaired_versions(origin_health);
+}
+
 }  // namespace
 
 GroupReconciler::GroupReconciler(const LeaderContext& context, NodeRegistry& nodes,
@@ -317,8 +331,9 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
     }
     delete_retired_members(group);
     // Status examines only unsettled groups.
-    if (health.has_primary() && !has_unrepaired_versions(health) && group.dropped_members.empty() &&
-        is_spare_settled && count_colocated_voters(state_, group.record) == 0) {
+    if (health.has_primary() && health.is_current() && group.impairment.member_id == 0 &&
+        !has_unrepaired_versions(health) && group.dropped_members.empty() && is_spare_settled &&
+        count_colocated_voters(state_, group.record) == 0) {
       state_.mark_group_settled(group);
     }
   } else {
@@ -363,8 +378,12 @@ MemberId GroupReconciler::find_stalled_fill(const GroupEntry& group,
       std::ranges::none_of(health.voters, &MemberHealth::has_no_gaps)) {
     return 0;
   }
+  const bool is_origin_readable = is_origin_copied_and_current(state_, group, health);
   for (int index = 0; index < group.record.voters_size(); ++index) {
     const proto::MemberRecord& voter = group.record.voters(index);
+    if (health.voters[index].report->is_base_copy_failing && is_origin_readable) {
+      return voter.id();
+    }
     if (!health.voters[index].has_no_gaps() &&
         state_.get_node(voter.node_id()).rebuild_bytes_per_second == 0 &&
         get_fill_deferral(group, health, index) <= Duration::zero()) {

@@ -12,6 +12,7 @@ namespace {
 
 constexpr int kMaxMissedChecks = 3;
 constexpr size_t kMaxManagerCount = 100;
+constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
@@ -65,7 +66,10 @@ void ControlHostMonitor::start_checks() {
                       --pending_check_count_;
                       if (page) {
                         record_managers(page->items);
-                        write_own_record();
+                        watch_managers(page->revision + 1);
+                        // It follows the read, which would otherwise miss the write of a duplicate.
+                        store_.commit_transaction({}, {make_own_record(/*has_stopped=*/false)},
+                                                  [](const auto&) {});
                       }
                     }));
   store_.probe_servers(lifetime_.bind([this](std::vector<KeyValueStore::ServerStatus> statuses) {
@@ -96,9 +100,9 @@ std::vector<proto::KeyStatus::Manager> ControlHostMonitor::list_key_providers() 
   return managers;
 }
 
-// It follows the read, which would otherwise miss the write of a duplicate.
-void ControlHostMonitor::write_own_record() {
+KeyValueStore::Change ControlHostMonitor::make_own_record(bool has_stopped) const {
   proto::ManagerRecord record;
+  record.set_has_stopped(has_stopped);
   record.set_certificate_expiry_unix_seconds(runtime_.network.get_certificate_expiry());
   *record.mutable_software() = describe_software(runtime_.versions);
   record.set_waiting_peer_count(
@@ -110,9 +114,58 @@ void ControlHostMonitor::write_own_record() {
   record.set_duplicate_process_id(duplicate_process_id_);
   record.set_observed_process_id(observed_process_id_);
   record.set_duplicate_location(duplicate_.get_location(runtime_.loop.get_time()));
-  store_.commit_transaction(
-      {}, {{std::string(kManagerKeyBegin) + options_.name, record.SerializeAsString()}},
-      [](const auto&) {});
+  return {std::string(kManagerKeyBegin) + options_.name, record.SerializeAsString()};
+}
+
+void ControlHostMonitor::announce_stop(Callback<> on_done) {
+  lifetime_.reset();
+  watch_.reset();
+  retry_timer_.cancel();
+  on_stop_announced_ = std::move(on_done);
+  // A process that has not read its key has not written it either.
+  timer_.start(start_count_ == 0 ? 0ns : options_.leader_timeout, [this] {
+    lifetime_.reset();
+    retry_timer_.cancel();
+    on_stop_announced_();
+  });
+  if (start_count_ != 0) {
+    write_stop_record();
+  }
+}
+
+void ControlHostMonitor::write_stop_record() {
+  store_.commit_transaction({}, {make_own_record(/*has_stopped=*/true)},
+                            lifetime_.bind([this](const Result<KeyValueStore::Revision>& result) {
+                              if (result) {
+                                timer_.cancel();
+                                on_stop_announced_();
+                              } else {
+                                retry_timer_.start(kRetryDelay, [this] { write_stop_record(); });
+                              }
+                            }));
+}
+
+// A rolling restart asks for the status before the next check. Each check replaces the watch, which
+// can stall without a failure.
+void ControlHostMonitor::watch_managers(KeyValueStore::Revision first_revision) {
+  retry_timer_.cancel();
+  watch_ = store_.watch_range(
+      std::string(kManagerKeyBegin), kManagerKeyEnd, first_revision,
+      [this, first_revision](const Result<KeyValueStore::Update>& update) {
+        if (!update) {
+          retry_timer_.start(kRetryDelay,
+                             [this, first_revision] { watch_managers(first_revision); });
+          return;
+        }
+        for (const KeyValueStore::Change& change : update->changes) {
+          const auto entry = managers_.find(change.key.substr(kManagerKeyBegin.size()));
+          if (proto::ManagerRecord record; entry != managers_.end() && change.value &&
+                                           record.ParseFromString(*change.value) &&
+                                           record.has_stopped()) {
+            entry->second.stop_revision = update->revision;
+          }
+        }
+      });
 }
 
 // A process acts only on a record that has its own id. Its writer has read this process's record,
@@ -147,6 +200,12 @@ void ControlHostMonitor::record_managers(const std::vector<KeyValueStore::Item>&
     const std::string name = item.key.substr(kManagerKeyBegin.size());
     ManagerEntry& entry = managers_[name] = previous[name];
     entry.record.ParseFromString(item.value);
+    if (entry.revision != 0 && entry.has_stopped()) {
+      restart_check_number_ = check_count_;
+    }
+    if (entry.record.has_stopped()) {
+      entry.stop_revision = std::max(entry.stop_revision, item.revision);
+    }
     if (name == options_.name && entry.revision != item.revision) {
       detect_duplicate(entry.record);
     }
@@ -169,7 +228,12 @@ void ControlHostMonitor::record_servers(std::vector<KeyValueStore::ServerStatus>
     return;
   }
   servers_.resize(statuses.size());
+  // A control host restarts its etcd member together with its manager.
+  const bool is_restarting =
+      restart_check_number_ == check_count_ ||
+      std::ranges::any_of(managers_, [](const auto& entry) { return entry.second.has_stopped(); });
   for (size_t index = 0; index < statuses.size(); ++index) {
+    servers_[index].liveness.was_seen &= !is_restarting;
     servers_[index].liveness.record_check(statuses[index].is_up);
     servers_[index].status = std::move(statuses[index]);
   }
@@ -193,8 +257,9 @@ const std::string* ControlHostMonitor::find_more_reachable_standby() const {
   const Instant threshold = runtime_.loop.get_time() - options_.leader_timeout;
   for (const auto& [name, entry] : managers_) {
     const size_t waiting_count = entry.record.waiting_peer_count();
-    if (name != options_.name && entry.liveness.was_seen && entry.liveness.missed_count == 0 &&
-        waiting_count > 0 && waiting_count > server_.count_served_daemons(threshold)) {
+    if (name != options_.name && !entry.has_stopped() && entry.liveness.was_seen &&
+        entry.liveness.missed_count == 0 && waiting_count > 0 &&
+        waiting_count > server_.count_served_daemons(threshold)) {
       return &name;
     }
   }
@@ -213,7 +278,7 @@ void ControlHostMonitor::add_control_hosts(proto::ClusterStatus& status) const {
     if (name != options_.name) {
       proto::ManagerInfo& info = *status.add_managers();
       info.set_name(name);
-      info.set_state(entry.liveness.get_state("standby"));
+      info.set_state(entry.has_stopped() ? "down" : entry.liveness.get_state("standby"));
       if (info.state() == "standby") {
         add_duplicate_process("manager", name, entry.record.duplicate_location(), status);
       }

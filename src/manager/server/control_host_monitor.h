@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -19,12 +20,17 @@ void add_duplicate_process(const char* role, const std::string& name, const std:
 
 // Tracks the managers and the etcd members, for the status. Every manager runs one, so a new leader
 // already knows that its predecessor is down. A manager shows that it could lead by rewriting its
-// own key in etcd, once in each `leader_timeout`. The referents must outlive the monitor.
+// own key in etcd, once in each `leader_timeout`, and announces its exit in that key. The referents
+// must outlive the monitor.
 class ControlHostMonitor {
  public:
   // `on_duplicate` reports that a manager with the same name was running before this one.
   ControlHostMonitor(Runtime runtime, KeyValueStore& store, ControlServer& server,
                      const ManagerOptions& options, Callback<const Error&> on_duplicate);
+
+  // Call before the process exits. `on_done` runs once etcd has the record, or after
+  // `leader_timeout`.
+  void announce_stop(Callback<> on_done);
 
   // Call on the leader.
   void add_control_hosts(proto::ClusterStatus& status) const;
@@ -52,7 +58,10 @@ class ControlHostMonitor {
     KeyValueStore::Revision revision = 0;
     proto::ManagerRecord record;
     Liveness liveness;
-    uint64_t superseded_check_number = 0;  // Its key was written after this check had started.
+    KeyValueStore::Revision stop_revision = 0;  // Of its last record with `has_stopped`.
+    uint64_t superseded_check_number = 0;       // Its key was written after this check had started.
+
+    bool has_stopped() const { return stop_revision >= revision; }
   };
   struct ServerEntry {
     KeyValueStore::ServerStatus status;
@@ -64,7 +73,9 @@ class ControlHostMonitor {
   void start_checks();
   void refresh_key_provider();
   void detect_duplicate(const proto::ManagerRecord& record);
-  void write_own_record();
+  KeyValueStore::Change make_own_record(bool has_stopped) const;
+  void write_stop_record();
+  void watch_managers(KeyValueStore::Revision first_revision);
   void record_managers(const std::vector<KeyValueStore::Item>& items);
   void record_servers(std::vector<KeyValueStore::ServerStatus> statuses);
 
@@ -85,7 +96,11 @@ class ControlHostMonitor {
   int pending_check_count_ = 0;
   std::string key_provider_;
   bool is_describing_keys_ = false;
+  uint64_t restart_check_number_ = 0;  // Of the last check that began with a stopped manager.
+  std::shared_ptr<void> watch_;
+  Callback<> on_stop_announced_;
   Timer timer_;
+  Timer retry_timer_{runtime_.loop};
   Lifetime lifetime_;
 };
 

@@ -50,7 +50,7 @@ struct ReportedReplica {
 };
 
 // Why a node whose heartbeats arrive cannot serve its copies.
-enum class NodeFault : uint8_t { kNone, kDevice, kUnreachable };
+enum class NodeFault : uint8_t { kNone, kDeviceReads, kDeviceWrites, kUnreachable, kCannotConnect };
 
 struct NodeState {
   enum class Liveness : uint8_t {
@@ -78,10 +78,17 @@ struct NodeState {
   NodeFault fault = NodeFault::kNone;  // As of its last heartbeat. See node_fault.h.
   Instant fault_start_time;
   absl::InlinedVector<NodeId, 6> observer_ids;  // The nodes that are assigned to probe it.
-  bool has_undeleted_members = false;           // The catalog has dropped them during its fault.
-  bool is_rack_silent = false;                  // See RackMonitor.
-  bool is_rack_returning = false;     // The first other node of its silent rack has just returned.
-  bool is_awaited_with_rack = false;  // Its data is not rebuilt yet.
+  absl::InlinedVector<NodeId, 6> observed_ids;  // The nodes that list it in `observer_ids`.
+  Duration write_stall{};                       // For how long its device has completed no write.
+  uint64_t journal_sequence = 0;                // In its last heartbeat.
+  Instant journal_progress_time;                // When that last changed.
+  // It is down, the manager hears no node that probes it, and it answers a gateway.
+  bool is_reached_only_by_gateway = false;
+  bool has_undeleted_members = false;  // The catalog has dropped them during its fault.
+  bool is_rack_silent = false;         // See RackMonitor.
+  bool is_rack_returning = false;      // The first other node of its silent rack has just returned.
+  bool is_awaited_with_rack = false;   // Its data is not rebuilt yet.
+  std::optional<Instant> rack_wait_start_time;  // Of the first rack outage in its present absence.
   bool is_slow = false;
   SlowCause slow_cause = SlowCause::kNone;
   Duration slow_delay{};  // The measurement that shows slow_cause.
@@ -120,6 +127,12 @@ struct NodeState {
   bool is_faulty() const { return is_up() && fault != NodeFault::kNone; }
   // Only such a node's copies count, and only it gains members.
   bool is_working() const { return is_up() && fault == NodeFault::kNone; }
+  bool has_device_fault() const {
+    return statistics.is_device_unreadable() || fault == NodeFault::kDeviceWrites;
+  }
+  bool has_network_fault() const {
+    return fault == NodeFault::kUnreachable || fault == NodeFault::kCannotConnect;
+  }
   bool is_out_of_service() const { return is_down() || is_faulty(); }
   bool is_in_maintenance() const { return record.maintenance_end_unix_seconds() != 0; }
   // The operator is about to stop it, so it should gain no member and lead no group.
@@ -215,6 +228,8 @@ struct MemberReport {
   bool needs_origin = false;
   bool is_committed_voter = false;
   bool has_unverified_history = false;
+  bool is_recovering = false;
+  bool is_base_copy_failing = false;
   Term term = 0;
   uint64_t membership_version = 0;
   uint64_t used_bytes = 0;
@@ -223,6 +238,7 @@ struct MemberReport {
   BlockNumber revert_cursor = 0;
   BlockNumber base_cursor = 0;
   std::vector<MemberId> lagging_member_ids;
+  std::vector<MemberId> delayed_member_ids;
   std::shared_ptr<const proto::RepairReport> repair;  // Usually null.
 
   bool operator==(const MemberReport&) const = default;

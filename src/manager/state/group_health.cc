@@ -111,7 +111,8 @@ MemberHealth assess_member(const ClusterState& state, const GroupEntry& group,
     return {MemberCondition::kNonVoter, report};
   }
   const bool is_complete = report->is_complete && has_applied_voters(group.record, *report);
-  return {is_complete ? MemberCondition::kComplete : MemberCondition::kIncomplete, report};
+  return {is_complete ? MemberCondition::kComplete : MemberCondition::kIncomplete, report,
+          report->is_recovering};
 }
 
 GroupHealth assess_group(const ClusterState& state, const GroupEntry& group) {
@@ -130,15 +131,16 @@ GroupHealth assess_group(const ClusterState& state, const GroupEntry& group) {
       health.primary_index = index;
     }
   }
-  // An unreachable primary reports its own fault as the lag of both backups.
+  // A primary with a network fault reports it as the lag of both backups.
   const bool has_lag_report =
       health.has_primary() &&
-      state.get_node(group.record.voters(health.primary_index).node_id()).fault !=
-          NodeFault::kUnreachable;
+      !state.get_node(group.record.voters(health.primary_index).node_id()).has_network_fault();
   for (int index = 0; has_lag_report && index < group.record.voters_size(); ++index) {
-    const auto& lagging_ids = health.voters[health.primary_index].report->lagging_member_ids;
+    const MemberReport& primary = *health.voters[health.primary_index].report;
+    const MemberId id = group.record.voters(index).id();
+    health.voters[index].is_behind |= std::ranges::count(primary.delayed_member_ids, id) > 0;
     if (health.voters[index].may_acknowledge() &&
-        std::ranges::count(lagging_ids, group.record.voters(index).id()) > 0) {
+        std::ranges::count(primary.lagging_member_ids, id) > 0) {
       health.voters[index].condition = MemberCondition::kLagging;
     }
   }

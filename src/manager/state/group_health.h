@@ -24,6 +24,8 @@ struct MemberHealth {
   MemberCondition condition = MemberCondition::kLost;
   // Set from kUnverified up, and valid until the next report.
   const MemberReport* report = nullptr;
+  // It lacks committed entries, and is receiving them. That is no reason to replace it.
+  bool is_behind = false;
 
   bool is_gone() const { return condition <= MemberCondition::kDown; }
   // Justifies an attempt to commit, but no decision may depend on such a member.
@@ -33,7 +35,8 @@ struct MemberHealth {
   // It counts towards the quorum.
   bool is_voting() const { return condition >= MemberCondition::kIncomplete; }
   // It counts as a copy. Unlike kComplete, this holds while it has a membership change to apply.
-  bool has_all_data() const { return is_voting() && report->is_complete; }
+  bool has_all_data() const { return is_voting() && report->is_complete && !is_behind; }
+  bool is_current() const { return condition == MemberCondition::kComplete && !is_behind; }
   // It has nothing to fill, and is a source for other members, whether or not it votes.
   bool has_no_gaps() const { return is_working() && report->is_complete; }
 };
@@ -49,6 +52,7 @@ struct GroupHealth {
   int count_voters(MemberCondition condition) const;
   bool has_primary() const { return primary_index >= 0; }
   bool is_complete() const { return count_voters(MemberCondition::kComplete) == kReplicaCount; }
+  bool is_current() const { return std::ranges::all_of(voters, &MemberHealth::is_current); }
   bool may_commit() const {
     return std::ranges::count_if(voters, &MemberHealth::may_acknowledge) > 1;
   }

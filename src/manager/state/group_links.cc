@@ -18,18 +18,31 @@ bool is_reachable(const ProcessPresence& observer, const NodeState& node) {
 
 bool has_outdated_links(const NodeState& node) { return node.is_down() && !node.relay_time; }
 
-// A node's report omits the peers that it does not ping, so only the assigned observers can show
-// that a node runs which the manager does not hear.
+// A node that runs without the manager has reported its members, if only to an earlier leader.
+bool runs_without_manager(const NodeState& node) {
+  return node.relay_time || node.is_reached_only_by_gateway;
+}
+
+bool is_link_broken(const NodeState& source, const NodeState& target) {
+  return source.is_up() && target.is_up() && !is_reachable(source.presence, target);
+}
+
+// A node's report omits the peers that it does not ping, so only the assigned observers, or
+// else a gateway, can show that a node runs which the manager does not hear.
 bool may_be_running(const ClusterState& state, const NodeState& node) {
-  return !has_outdated_links(node) || std::ranges::any_of(node.observer_ids, [&](NodeId id) {
-    const NodeState& observer = state.get_node(id);
-    return observer.is_up() && !observer.is_late && is_reachable(observer.presence, node);
-  });
+  return !node.is_down() || runs_without_manager(node) ||
+         std::ranges::any_of(node.observer_ids, [&](NodeId id) {
+           const NodeState& observer = state.get_node(id);
+           return observer.is_up() && !observer.is_late && is_reachable(observer.presence, node);
+         });
 }
 
 bool are_connected(const NodeState& first, const NodeState& second) {
-  return !(has_outdated_links(first) && has_outdated_links(second)) &&
-         (has_outdated_links(first) || is_reachable(first.presence, second)) &&
+  // Nothing shows that link. If it is broken, the gateway reports the requests that stall.
+  if (has_outdated_links(first) && has_outdated_links(second)) {
+    return first.is_reached_only_by_gateway && second.is_reached_only_by_gateway;
+  }
+  return (has_outdated_links(first) || is_reachable(first.presence, second)) &&
          (has_outdated_links(second) || is_reachable(second.presence, first));
 }
 
@@ -44,9 +57,8 @@ bool may_vote(const ClusterState& state, const GroupEntry& group,
     return condition != MemberCondition::kLost && condition != MemberCondition::kUnverified;
   }
   const MemberReport* report = group.find_report(voter);
-  // A node that relays its links has reported its members, if only to an earlier leader.
   return node.failure.empty() && may_be_running(state, node) &&
-         (report != nullptr ? report->is_verified : node.relay_time.has_value());
+         (report != nullptr ? report->is_verified : runs_without_manager(node));
 }
 
 }  // namespace
@@ -84,10 +96,11 @@ bool has_reachable_complete_copy(const ClusterState& state, const GroupEntry& gr
       return (observer.is_up() || observer.relay_time) && is_reachable(observer.presence, node);
     };
     return node.liveness == NodeState::Liveness::kUnknown ||
-           (report == nullptr && node.relay_time) ||
+           (report == nullptr && runs_without_manager(node)) ||
            (report != nullptr && report->is_complete && node.failure.empty() &&
-            node.fault == NodeFault::kNone && may_be_running(state, node) &&
-            (node.is_up() || node.relay_time ||
+            node.fault != NodeFault::kDeviceReads && node.fault != NodeFault::kUnreachable &&
+            may_be_running(state, node) &&
+            (node.is_up() || runs_without_manager(node) ||
              std::ranges::any_of(group.record.voters(), reaches_node)));
   };
   return std::ranges::any_of(group.record.voters(), is_source) ||
@@ -124,6 +137,41 @@ std::string describe_broken_links(const ClusterState& state, const GroupEntry& g
   }
   return fmt::format("group {} has no two connected copies: {}", group.record.id(),
                      fmt::join(parts, "; "));
+}
+
+std::optional<std::pair<NodeId, NodeId>> find_broken_voter_link(const ClusterState& state,
+                                                                const proto::GroupRecord& group) {
+  for (const proto::MemberRecord& source : group.voters()) {
+    for (const proto::MemberRecord& target : group.voters()) {
+      const NodeState& source_node = state.get_node(source.node_id());
+      const NodeState& target_node = state.get_node(target.node_id());
+      if (source_node.is_working() && target_node.is_working() &&
+          is_link_broken(source_node, target_node)) {
+        return std::pair(source.node_id(), target.node_id());
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+int count_reachable_copies(const ClusterState& state, const proto::GroupRecord& group,
+                           const GroupHealth& health) {
+  int copy_count = 0;
+  for (int index = 0; index < group.voters_size(); ++index) {
+    const NodeState& node = state.get_node(group.voters(index).node_id());
+    int peer_count = 0;
+    int broken_link_count = 0;
+    for (const proto::MemberRecord& voter : group.voters()) {
+      const NodeState& peer = state.get_node(voter.node_id());
+      if (&peer != &node && peer.is_up() && peer.fault != NodeFault::kCannotConnect) {
+        ++peer_count;
+        broken_link_count += is_link_broken(peer, node) ? 1 : 0;
+      }
+    }
+    const bool is_unreachable = peer_count > 0 && broken_link_count == peer_count;
+    copy_count += health.voters[index].has_all_data() && !is_unreachable ? 1 : 0;
+  }
+  return copy_count;
 }
 
 bool has_broken_link(const ClusterState& state, const ProcessPresence& presence) {

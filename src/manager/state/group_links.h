@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <utility>
+
 #include "manager/state/group_health.h"
 
 // What the LinkReports of nodes and gateways say about a group. `gateway` may be null, and only the
@@ -22,6 +25,15 @@ bool has_reachable_complete_copy(const ClusterState& state, const GroupEntry& gr
 // Names the links that keep has_connected_quorum() false.
 std::string describe_broken_links(const ClusterState& state, const GroupEntry& group,
                                   const GatewayState* gateway);
+
+// The source and target of a link between the working nodes of two voters. The failure of the third
+// voter would stall the group.
+std::optional<std::pair<NodeId, NodeId>> find_broken_voter_link(const ClusterState& state,
+                                                                const proto::GroupRecord& group);
+// The voters that have all data, except those that every other running voter fails to reach. That
+// precedes NodeFault::kUnreachable, which waits for reports from after the node's last absence.
+int count_reachable_copies(const ClusterState& state, const proto::GroupRecord& group,
+                           const GroupHealth& health);
 
 // True if `presence` cannot reach a node that the manager hears.
 bool has_broken_link(const ClusterState& state, const ProcessPresence& presence);

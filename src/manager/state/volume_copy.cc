@@ -34,7 +34,7 @@ std::string describe_stalled_copy(const ClusterState& state, const GroupEntry& g
       return fmt::format("node '{}' is down", node.record.name());
     }
     if (is_clone && node.is_faulty()) {
-      return fmt::format("node '{}' has a failed device, or is unreachable", node.record.name());
+      return fmt::format("node '{}' has a failed device, or a network fault", node.record.name());
     }
   }
   if (const GroupEntry* source = is_clone ? find_origin_group(state, group) : &group) {

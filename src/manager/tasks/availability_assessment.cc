@@ -28,7 +28,8 @@ bool lacks_writable_devices(const ClusterState& state, const proto::GroupRecord&
   const auto may_write = [&](const proto::MemberRecord& member) {
     const NodeState& node = state.get_node(member.node_id());
     return node.is_up()
-               ? std::cmp_less(node.statistics.device_delay_us(), kUnavailabilityDelay / 1us)
+               ? node.write_stall < kUnavailabilityDelay &&
+                     std::cmp_less(node.statistics.device_delay_us(), kUnavailabilityDelay / 1us)
                : !node.is_down() || node.relay_time.has_value();
   };
   const auto voter_count = std::ranges::count_if(group.voters(), may_write) +
@@ -98,8 +99,8 @@ bool AvailabilityAssessment::add_next_processes(size_t work_limit, Instant now) 
 size_t AvailabilityAssessment::add_node(const NodeState& node) {
   const bool is_partitioned =
       node.fault == NodeFault::kUnreachable || has_broken_link(state_, node.presence);
-  const bool is_unreadable = node.statistics.is_device_unreadable();
-  if (!node.is_up() || !(node.statistics.is_full() || is_partitioned || is_unreadable)) {
+  const bool has_device_fault = node.has_device_fault();
+  if (!node.is_up() || !(node.statistics.is_full() || is_partitioned || has_device_fault)) {
     return 0;
   }
   for (const GroupId id : node.group_ids) {
@@ -107,16 +108,17 @@ size_t AvailabilityAssessment::add_node(const NodeState& node) {
     if (is_partitioned) {
       add_group_if_partitioned(group);
     }
-    if (is_unreadable && group.is_ready() && !has_reachable_complete_copy(state_, group)) {
+    if (has_device_fault && group.is_ready() && !has_reachable_complete_copy(state_, group)) {
       add_incomplete_group(group);
-    } else if (is_unreadable && group.is_ready() && lacks_writable_devices(state_, group.record)) {
+    } else if (has_device_fault && group.is_ready() &&
+               lacks_writable_devices(state_, group.record)) {
       add_volume(*group.volume, unavailability::kNoQuorum, [&] {
         return fmt::format("group {} has fewer than two working devices; that of node {} hangs", id,
                            node.record.name());
       });
     }
     // A hypervisor pauses its guest after ENOSPC, so the gateway sees no further request fail.
-    if (node.statistics.is_full() && !is_unreadable && group.is_ready() &&
+    if (node.statistics.is_full() && !has_device_fault && group.is_ready() &&
         std::ranges::count(group.record.voters(), node.record.id(), &proto::MemberRecord::node_id) >
             0) {
       add_volume(*group.volume, unavailability::kNodeFull, [&] {

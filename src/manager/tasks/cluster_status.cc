@@ -1,6 +1,7 @@
 #include "manager/tasks/cluster_status.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <set>
 
@@ -25,10 +26,16 @@ namespace steadydisk {
 namespace {
 
 constexpr int kMaxGroupsPerStep = 1024;
+constexpr GroupId kEndGroupId = std::numeric_limits<GroupId>::max();
 constexpr Duration kStepInterval = 1ms;
 constexpr size_t kMaxUnrepairedGroupCauses = 16;
 // A fifth of the series that the largest cluster's metrics have.
 constexpr size_t kMaxLateWriteCounters = 50'000;
+
+GroupId find_next_id(const absl::btree_set<GroupId>& ids, GroupId previous_id) {
+  const auto next = ids.upper_bound(previous_id);
+  return next != ids.end() ? *next : kEndGroupId;
+}
 
 std::string format_name_set(const std::set<std::string>& names) {
   return format_name_list({names.begin(), names.end()});
@@ -52,13 +59,37 @@ class StatusService::StatusBuilder {
  public:
   explicit StatusBuilder(const LeaderContext& context) : context_(context), state_(context.state) {}
 
+  // Returns false while nodes remain. A broken link unsettles no idle group.
+  bool add_next_broken_links() {
+    for (size_t count = 0;
+         count < kMaxGroupsPerStep && next_node_index_ < state_.get_nodes().size();) {
+      const NodeState& node = state_.get_nodes()[next_node_index_++];
+      if (!node.is_working() || !has_broken_link(state_, node.presence)) {
+        continue;
+      }
+      count += node.group_ids.size();
+      for (const GroupId id : node.group_ids) {
+        if (find_broken_voter_link(state_, state_.find_group(id)->record)) {
+          partitioned_group_ids_.insert(id);
+        }
+      }
+    }
+    return next_node_index_ == state_.get_nodes().size();
+  }
+
   // Returns false while groups remain.
   bool add_next_groups() {
-    const absl::btree_set<GroupId>& ids = state_.get_unsettled_group_ids();
-    auto next = ids.upper_bound(last_group_id_);
-    for (int count = 0; count < kMaxGroupsPerStep && next != ids.end(); ++count) {
-      last_group_id_ = *next++;
-      const GroupEntry& group = *state_.find_group(last_group_id_);
+    for (int count = 0; count < kMaxGroupsPerStep; ++count) {
+      last_group_id_ = std::min(find_next_id(state_.get_unsettled_group_ids(), last_group_id_),
+                                find_next_id(partitioned_group_ids_, last_group_id_));
+      if (last_group_id_ == kEndGroupId) {
+        return true;
+      }
+      const GroupEntry* entry = state_.find_group(last_group_id_);
+      if (entry == nullptr) {
+        continue;
+      }
+      const GroupEntry& group = *entry;
       const GroupHealth health = assess_group(state_, group);
       availability_.add_group(group, health, context_.get_time());
       spares_.add_group(group, health);
@@ -73,22 +104,27 @@ class StatusService::StatusBuilder {
       }
       // Without a primary, nothing shows whether a member has missed entries.
       const bool is_complete =
-          health.is_complete() &&
+          health.is_current() &&
           (health.has_primary() || is_changing_primary(state_, group, context_.get_time()));
       const bool is_colocated = count_colocated_voters(state_, group.record) > 0;
-      if (!group.volume->record.is_ready() || (is_complete && !is_colocated)) {
+      const auto broken_link = find_broken_voter_link(state_, group.record);
+      if (!group.volume->record.is_ready() || (is_complete && !is_colocated && !broken_link)) {
         continue;
+      }
+      if (broken_link) {
+        ++partitioned_count_;
+        broken_links_.insert(*broken_link);
       }
       colocated_count_ += is_colocated ? 1 : 0;
       if (is_complete) {
-        add_degraded_group(health, group.volume->record.name());
+        add_degraded_group(group, health);
         continue;
       }
-      if (!is_colocated && is_moving(state_, group, health)) {
+      if (!is_colocated && !broken_link && is_moving(state_, group, health)) {
         status_.set_moving_group_count(status_.moving_group_count() + 1);
         continue;
       }
-      add_degraded_group(health, group.volume->record.name());
+      add_degraded_group(group, health);
       const bool has_faulty_voter =
           std::ranges::any_of(group.record.voters(), [&](const proto::MemberRecord& voter) {
             return state_.get_node(voter.node_id()).is_faulty();
@@ -105,7 +141,7 @@ class StatusService::StatusBuilder {
         unavailable_volume_names_.insert(group.volume->record.name());
       }
     }
-    return next == ids.end();
+    return false;
   }
 
   // Returns false while nodes or gateways remain.
@@ -132,6 +168,15 @@ class StatusService::StatusBuilder {
     if (colocated_count_ > 0) {
       add_cause("{} groups have two copies on one host, and wait for another host with space",
                 colocated_count_);
+    }
+    if (partitioned_count_ > 0) {
+      std::vector<std::string> links;
+      for (const auto& [source_id, target_id] : broken_links_) {
+        links.push_back(fmt::format("{} to {}", state_.get_node(source_id).record.name(),
+                                    state_.get_node(target_id).record.name()));
+      }
+      add_cause("{} groups have a broken link between two copies: {}", partitioned_count_,
+                format_name_list(links));
     }
     if (unreplaced_count_ > 0) {
       add_cause("{} groups have lost a copy, and wait for its node or for another host with space",
@@ -309,10 +354,11 @@ class StatusService::StatusBuilder {
     }
   }
 
-  void add_degraded_group(const GroupHealth& health, const std::string& volume_name) {
+  void add_degraded_group(const GroupEntry& group, const GroupHealth& health) {
+    const std::string& volume_name = group.volume->record.name();
     status_.set_degraded_group_count(status_.degraded_group_count() + 1);
     degraded_volume_names_.insert(volume_name);
-    if (std::ranges::count_if(health.voters, &MemberHealth::has_all_data) <= 1) {
+    if (count_reachable_copies(state_, group.record, health) <= 1) {
       single_copy_volume_names_.insert(volume_name);
       status_.set_single_copy_group_count(status_.single_copy_group_count() + 1);
     }
@@ -383,6 +429,10 @@ class StatusService::StatusBuilder {
   proto::ClusterStatus status_;
   AvailabilityAssessment availability_{state_};
   SpareAssessment spares_{state_};
+  size_t next_node_index_ = 0;
+  absl::btree_set<GroupId> partitioned_group_ids_;
+  std::set<std::pair<NodeId, NodeId>> broken_links_;
+  uint64_t partitioned_count_ = 0;
   GroupId last_group_id_ = 0;
   std::map<NodeId, uint32_t> outgoing_voter_counts_;
   uint64_t rebuilding_count_ = 0;
@@ -420,8 +470,8 @@ void StatusService::run_step() {
     served_requests_ = std::exchange(waiting_requests_, {});
   }
   // The reports that are about to arrive would outdate the assessment.
-  if (!detector_.is_gathering_reports() && builder_->add_next_groups() &&
-      builder_->add_next_processes()) {
+  if (!detector_.is_gathering_reports() && builder_->add_next_broken_links() &&
+      builder_->add_next_groups() && builder_->add_next_processes()) {
     builder_->add_group_causes();
     builder_->add_nodes();
     builder_->add_racks();

@@ -269,7 +269,8 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
     for (const proto::MemberRecord* voter : list_outgoing_voters(group)) {
       group_info.add_outgoing_nodes(state.get_node(voter->node_id()).record.name());
     }
-    group_info.set_complete_copy_count(health.count_voters(MemberCondition::kComplete));
+    group_info.set_complete_copy_count(
+        std::ranges::count_if(health.voters, &MemberHealth::is_current));
   }
   return info;
 }

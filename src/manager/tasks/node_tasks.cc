@@ -3,6 +3,8 @@
 #include <iterator>
 #include <map>
 #include <ranges>
+#include <set>
+#include <string_view>
 
 #include "manager/registry/failure_detector.h"
 #include "manager/state/names.h"
@@ -140,8 +142,16 @@ Result<> check_unlisted_copies(const ClusterState& state, const NodeState& node)
   const auto is_unregistered = [](const NodeState& other) {
     return other.presence.session_id == 0 && !other.record.is_replaced();
   };
-  if (const auto count = std::ranges::count_if(state.get_nodes(), is_unregistered);
-      is_unregistered(node) && count >= kReplicaCount) {
+  // Each copy of a group is on another host.
+  std::set<std::string_view> hosts;
+  int count = 0;
+  for (const NodeState& other : state.get_nodes()) {
+    if (is_unregistered(other)) {
+      hosts.insert(other.record.host());
+      ++count;
+    }
+  }
+  if (is_unregistered(node) && hosts.size() >= kReplicaCount) {
     return make_error(ErrorCode::kUnavailable,
                       "node '{}' and {} others have not reported to this manager, and may hold "
                       "volumes that a catalog restore has lost; use --force if its disk is lost",

@@ -21,11 +21,15 @@ void add_control_host_causes(proto::ClusterStatus& status) {
   for (const proto::ManagerInfo& manager : status.managers()) {
     if (manager.state() == "down") {
       status.add_causes(fmt::format("manager {} is down, or cannot reach etcd", manager.name()));
+    } else if (manager.state() == "unknown") {
+      status.add_causes(fmt::format("manager {} has not yet reported", manager.name()));
     }
   }
   for (const proto::EtcdMemberInfo& member : status.etcd_members()) {
     if (member.state() == "down") {
       status.add_causes(fmt::format("etcd member {} is down", member.endpoint()));
+    } else if (member.state() == "unknown") {
+      status.add_causes(fmt::format("etcd member {} has not yet answered", member.endpoint()));
     }
     for (const std::string& alarm : member.alarms()) {
       status.add_causes(fmt::format("etcd member {} reports: {}", member.endpoint(), alarm));
@@ -103,13 +107,18 @@ void add_certificate_cause(proto::ClusterStatus& status, int64_t unix_seconds) {
 
 using Statistic = uint64_t (proto::NodeStatistics::*)() const;
 
-// A failure that leaves fewer than three hosts starts no rebuild, and so takes no space.
+// The failure of a host or rack that leaves fewer than three hosts starts no rebuild, and so takes
+// no space. Each of exactly three hosts has a whole copy, so it rebuilds a failed node by itself.
 void add_rebuild_space_cause(proto::ClusterStatus& status, std::string_view resource,
                              Statistic get_used_bytes, Statistic get_capacity_bytes,
                              uint64_t unbuilt_bytes = 0) {
   struct FailureDomain {
     uint64_t capacity_bytes = 0;
+    const proto::NodeInfo* largest_node = nullptr;
     std::set<std::string_view> hosts;
+  };
+  const auto get_capacity = [&](const proto::NodeInfo& node) {
+    return (node.statistics().*get_capacity_bytes)();
   };
   FailureDomain cluster;
   std::map<std::string, FailureDomain> domains;
@@ -120,8 +129,12 @@ void add_rebuild_space_cause(proto::ClusterStatus& status, std::string_view reso
     }
     used_bytes += (node.statistics().*get_used_bytes)();
     const auto add_node = [&](FailureDomain& domain) {
-      domain.capacity_bytes += (node.statistics().*get_capacity_bytes)();
+      domain.capacity_bytes += get_capacity(node);
       domain.hosts.insert(node.host());
+      if (domain.largest_node == nullptr ||
+          get_capacity(node) > get_capacity(*domain.largest_node)) {
+        domain.largest_node = &node;
+      }
     };
     if (!node.mode().starts_with("drain")) {
       add_node(cluster);
@@ -138,6 +151,13 @@ void add_rebuild_space_cause(proto::ClusterStatus& status, std::string_view reso
         cluster.capacity_bytes - domain.capacity_bytes < remaining_bytes) {
       largest_name = name;
       remaining_bytes = cluster.capacity_bytes - domain.capacity_bytes;
+    }
+    // The host must hold a third of the data in the capacity that remains to it.
+    const uint64_t sibling_bytes = domain.capacity_bytes - get_capacity(*domain.largest_node);
+    if (cluster.hosts.size() == kReplicaCount && domain.hosts.size() == 1 && sibling_bytes > 0 &&
+        (largest_name.empty() || kReplicaCount * sibling_bytes < remaining_bytes)) {
+      largest_name = "node " + domain.largest_node->name();
+      remaining_bytes = kReplicaCount * sibling_bytes;
     }
   }
   if (largest_name.empty() || remaining_bytes == 0) {

@@ -61,8 +61,8 @@ bool StopCheckTask::check_group(const GroupEntry& group) {
   const GroupHealth health = assess_group(state_, group);
   const auto is_remaining = [&](int index) {
     const NodeId node_id = group.record.voters(index).node_id();
-    return health.voters[index].condition == MemberCondition::kComplete &&
-           !state_.get_node(node_id).is_late && !node_ids_.contains(node_id);
+    return health.voters[index].is_current() && !state_.get_node(node_id).is_late &&
+           !node_ids_.contains(node_id);
   };
   // Without a primary, nothing shows whether a member has missed entries.
   if (health.has_primary() && count_colocated_voters(state_, group.record) == 0 &&

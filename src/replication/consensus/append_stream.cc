@@ -129,10 +129,11 @@ void AppendStream::reset_after_restart(uint64_t nonce) {
 }
 
 void AppendStream::handle_tick() {
-  if (!needs_tick()) {
+  const Instant now = context_->node.get_time();
+  delay_.record_indexes(match_index_, context_->log.get_commit_index(), now);
+  if (is_idle_ && !is_paused_) {
     return;
   }
-  const Instant now = context_->node.get_time();
   is_lagging_ = !is_idle_ && now - progress_time_ > kLagTimeout;
   if (now >= probe_time_) {
     is_paused_ = is_paused_ || now - progress_time_ > kPauseTimeout;

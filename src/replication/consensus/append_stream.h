@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "replication/consensus/copy_delay.h"
 #include "replication/member/member_context.h"
 
 namespace steadydisk {
@@ -22,6 +23,7 @@ class AppendStream {
   }
   // True once the backup has left entries unacknowledged for a second.
   bool is_lagging() const { return is_lagging_; }
+  bool is_delayed() const { return delay_.is_delayed(); }
 
   // Call when the commit index or `release_index` may have advanced.
   void handle_commit(LogIndex release_index);
@@ -35,7 +37,7 @@ class AppendStream {
   void reset_after_restart(uint64_t nonce);
 
   // False once the backup has acknowledged everything.
-  bool needs_tick() const { return !is_idle_ || is_paused_; }
+  bool needs_tick() const { return !is_idle_ || is_paused_ || delay_.is_measuring(); }
   // Retries.
   void handle_tick();
 
@@ -68,6 +70,7 @@ class AppendStream {
   Instant progress_time_;
   Instant probe_time_;
   Duration probe_interval_{};
+  CopyDelay delay_;
 };
 
 }  // namespace steadydisk

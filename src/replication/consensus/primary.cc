@@ -540,7 +540,8 @@ void Primary::release_cached_entries() {
 }
 
 void Primary::update_tick_timer() {
-  if (std::ranges::none_of(streams_, &AppendStream::needs_tick)) {
+  if (std::ranges::none_of(streams_, &AppendStream::needs_tick) && !local_delay_.is_measuring() &&
+      context_.log.get_durable_index() >= context_.log.get_commit_index()) {
     tick_timer_.cancel();
   } else if (!tick_timer_.is_pending()) {
     tick_timer_.start(kTickInterval, [this] { handle_tick(); });
@@ -550,6 +551,8 @@ void Primary::update_tick_timer() {
 void Primary::handle_tick() {
   advance_commit_index();
   std::ranges::for_each(streams_, &AppendStream::handle_tick);
+  local_delay_.record_indexes(context_.log.get_durable_index(), context_.log.get_commit_index(),
+                              context_.node.get_time());
   update_tick_timer();
   context_.on_change();
 }
@@ -565,6 +568,19 @@ std::vector<MemberId> Primary::list_lagging_members() const {
   std::vector<MemberId> member_ids;
   for (const AppendStream& stream : streams_) {
     if (stream.is_lagging()) {
+      member_ids.push_back(stream.get_backup().id);
+    }
+  }
+  return member_ids;
+}
+
+std::vector<MemberId> Primary::list_delayed_members() const {
+  std::vector<MemberId> member_ids;
+  if (local_delay_.is_delayed()) {
+    member_ids.push_back(context_.self.id);
+  }
+  for (const AppendStream& stream : streams_) {
+    if (stream.is_delayed()) {
       member_ids.push_back(stream.get_backup().id);
     }
   }

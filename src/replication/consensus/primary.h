@@ -28,6 +28,8 @@ class Primary {
   // True once a configuration without this member has committed.
   bool is_removed() const;
   std::vector<MemberId> list_lagging_members() const;
+  // See CopyDelay. It can include this member.
+  std::vector<MemberId> list_delayed_members() const;
   // Adds the memory that every event uses.
   void list_state(PrefetchList& list) const;
   // Refuses the requests that are still waiting. Call before destruction.
@@ -100,6 +102,7 @@ class Primary {
   std::vector<CommittedUpdate> committed_updates_;  // By deadline.
   std::vector<Waiter> membership_waiters_;
   std::optional<Membership> requested_membership_;
+  CopyDelay local_delay_;
   Timer tick_timer_;
   Timer update_timer_;
   Hedger hedger_;

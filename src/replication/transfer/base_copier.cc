@@ -117,13 +117,14 @@ void BaseCopier::fetch_next_step() {
 }
 
 void BaseCopier::record_step(const VersionTransfer::Outcome& outcome) {
+  const bool was_failing = is_failing();
   failure_count_ = timeout_count_ = 0;
   cursor_ = outcome.next;
   const bool is_done = cursor_.block >= kBlocksPerGroup;
   if (!is_done) {
     fetch_next_step();
   }
-  if (is_done || ++unsaved_step_count_ >= kStepsPerSave) {
+  if (is_done || was_failing || ++unsaved_step_count_ >= kStepsPerSave) {
     unsaved_step_count_ = 0;
     context_.update_metadata([&](ReplicaMetadata& metadata) { metadata.base_cursor = cursor_; });
     context_.on_change();

@@ -37,6 +37,7 @@ class BaseCopier {
 
   // True at first, and again after a timeout or after every known member of the origin has failed.
   bool needs_origin() const { return needs_origin_; }
+  bool is_failing() const { return failure_count_ >= kReplicaCount; }
   void set_origin(OriginLocation origin);
   void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
 

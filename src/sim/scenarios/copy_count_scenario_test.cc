@@ -94,7 +94,7 @@ TEST_F(BlockedPortTest, IsDetectedInTimeAcrossALeaderChange) {
     world.run_for(1s);
     cluster.get_managers()[0]->start();
   });
-  run_expected_failure([&] { EXPECT_EQ(degraded_count, 1); });
+  EXPECT_EQ(degraded_count, 1);
   world.run_for(CopyTracker::kDetectionTimeout);
   EXPECT_EQ(get_status().degraded_group_count(), 1);
 }

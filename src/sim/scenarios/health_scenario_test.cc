@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "sim/scenarios/cluster_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -233,7 +232,7 @@ TEST_F(PartitionHealthTest, VolumeIsNotUnavailableWhileTheManagerHearsNoNode) {
     world.get_network().set_partitioned(node->get_name(), "manager0", true);
   }
   const std::optional<std::string> cause = find_false_alarm(7, 0);
-  run_expected_failure([&] { EXPECT_EQ(cause, std::nullopt); });
+  EXPECT_EQ(cause, std::nullopt);
 }
 
 }  // namespace

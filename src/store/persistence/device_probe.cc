@@ -12,6 +12,8 @@ namespace {
 // The first probe has then been unanswered for 3 s.
 constexpr uint64_t kHungTickCount = 4;
 constexpr int kMaxPendingCount = 8;
+// In each half of the superblock area. No release uses this block, and it stays zero.
+constexpr uint64_t kWriteProbeBlockOffset = kBlocksPerSuperblockCopy - 1;
 
 }  // namespace
 
@@ -25,6 +27,23 @@ void DeviceProbe::run_tick() {
   // A single command can be stuck, so a probe is repeated, with a backoff.
   if (std::has_single_bit(++tick_count_) || failure_tick_ == tick_count_ - 1) {
     start_probe();
+  }
+  ++write_tick_count_;
+  // A probe that completes would hide a stuck write of the store.
+  const int probe_count = pending_write_counts_[0] + pending_write_counts_[1];
+  if (device_.get_pending_write_count() <= probe_count &&
+      (probe_count == 0 || std::has_single_bit(write_tick_count_))) {
+    start_write_probe();
+  }
+}
+
+void DeviceProbe::start_write_probe() {
+  const uint64_t copy_index = pending_write_counts_[1] < pending_write_counts_[0] ? 1 : 0;
+  if (pending_write_counts_[copy_index] < kMaxPendingCount) {
+    ++pending_write_counts_[copy_index];
+    device_.write_blocks(copy_index * kBlocksPerSuperblockCopy + kWriteProbeBlockOffset,
+                         {Buffer::allocate_zeroed(Device::kDeviceBlockSize)}, IoClass::kBackground,
+                         [this, copy_index] { --pending_write_counts_[copy_index]; });
   }
 }
 

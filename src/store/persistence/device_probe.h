@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -10,8 +11,9 @@ namespace steadydisk {
 class StoreDevice;
 struct Superblock;
 
-// Finds a device that hangs or fails every read, also while no request reads it, or that another
-// process has opened. It reads a superblock once a second.
+// Finds a device that hangs or fails every read, whose writes hang, or that another process has
+// opened, also while no request uses it. Once a second it reads a superblock, and writes an unused
+// block unless another write is in flight.
 class DeviceProbe {
  public:
   explicit DeviceProbe(StoreDevice& device) : device_(device) {}
@@ -26,9 +28,13 @@ class DeviceProbe {
     failure_tick_.reset();
   }
   bool is_device_unreadable() const;
+  void record_durable_write() { write_tick_count_ = 0; }
+  // For how long a write has been in flight, at least, while no durable write has completed.
+  uint32_t get_write_stall_seconds() const { return std::max(write_tick_count_, 1U) - 1; }
 
  private:
   void start_probe();
+  void start_write_probe();
   void read_superblock(uint64_t copy_index, bool is_last);
   void check_owner(std::span<const std::byte> block);
 
@@ -39,7 +45,9 @@ class DeviceProbe {
   std::array<int, 2> pending_counts_{};  // By superblock copy.
   // Both count from the last successful read. Ticks, unlike time, exclude a pause of this process.
   uint64_t tick_count_ = 0;
-  std::optional<uint64_t> failure_tick_;  // Of the last failed probe.
+  std::optional<uint64_t> failure_tick_;       // Of the last failed probe.
+  std::array<int, 2> pending_write_counts_{};  // By superblock copy.
+  uint32_t write_tick_count_ = 0;              // Since the last durable write.
 };
 
 }  // namespace steadydisk

@@ -107,7 +107,7 @@ void StoreDevice::flush_writes(Callback<> on_done) {
   if (has_failed_) {
     return;
   }
-  device_.flush(make_write_completion(std::move(on_done)));
+  device_.flush(make_write_completion(Device::Durability::kDurable, std::move(on_done)));
 }
 
 Duration StoreDevice::get_delay() const {
@@ -133,20 +133,27 @@ void StoreDevice::start_write(uint64_t first_block, BufferList buffers,
   }
   on_done = read_back_check_.sample_write(first_block, buffers, std::move(on_done));
   device_.write(first_block * Device::kDeviceBlockSize, std::move(buffers), durability,
-                make_write_completion(std::move(on_done)));
+                make_write_completion(durability, std::move(on_done)));
 }
 
-Device::Completion StoreDevice::make_write_completion(Callback<> on_done) {
-  return bind_callback([this, on_done = std::move(on_done)](const Result<>& result) mutable {
-    if (!result) {
-      report_failure(result.error());
-    } else if (lease_.has_expired()) {
-      // A successor may have read the device before this write landed.
-      lease_.wait_for_renewal(std::move(on_done));
-    } else {
-      on_done();
-    }
-  });
+Device::Completion StoreDevice::make_write_completion(Device::Durability durability,
+                                                      Callback<> on_done) {
+  ++pending_write_count_;
+  return bind_callback(
+      [this, durability, on_done = std::move(on_done)](const Result<>& result) mutable {
+        --pending_write_count_;
+        if (durability == Device::Durability::kDurable) {
+          probe_.record_durable_write();
+        }
+        if (!result) {
+          report_failure(result.error());
+        } else if (lease_.has_expired()) {
+          // A successor may have read the device before this write landed.
+          lease_.wait_for_renewal(std::move(on_done));
+        } else {
+          on_done();
+        }
+      });
 }
 
 std::optional<uint64_t> StoreDevice::start_operation(IoClass io_class) {

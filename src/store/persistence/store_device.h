@@ -83,13 +83,14 @@ class StoreDevice {
   Duration get_delay() const;
   uint64_t get_read_bytes() const { return read_bytes_; }
   uint64_t get_written_bytes() const { return written_bytes_; }
+  int get_pending_write_count() const { return pending_write_count_; }  // Includes flushes.
 
  private:
   void start_read(uint64_t first_block, Buffer destination, IoClass io_class, size_t retry_count,
                   Device::Completion on_done);
   void start_write(uint64_t first_block, BufferList buffers, Device::Durability durability,
                    Callback<> on_done);
-  Device::Completion make_write_completion(Callback<> on_done);
+  Device::Completion make_write_completion(Device::Durability durability, Callback<> on_done);
   std::optional<uint64_t> start_operation(IoClass io_class);
   void finish_operation(std::optional<uint64_t> id, IoClass io_class, DeviceOperation operation);
 
@@ -109,6 +110,7 @@ class StoreDevice {
   Instant last_completion_time_;
   uint64_t read_bytes_ = 0;
   uint64_t written_bytes_ = 0;
+  int pending_write_count_ = 0;
   Lifetime lifetime_;
 };
 
