@@ -48,5 +48,5 @@ With `unverified_move` seeded, the decision checker fails at seed 12 of `--featu
 
 ## Limits
 
-A node that cannot open connections, but accepts them, still counts. It fails the verification of a move, but a rebuild can choose it, and
-then [takes `member_timeout` longer](bug-stalled-fill.md). A device whose reads work while its writes hang is noticed only by a group that writes.
+This version counted [a node that cannot open connections](bug-outgoing-connections.md), and an idle
+[device whose writes hang](bug-hung-writes.md).

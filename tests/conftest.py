@@ -10,6 +10,7 @@ pytest.register_assert_rewrite("support")
 
 from support.cluster import Cluster, run_steadydisk  # noqa: E402
 from support.process_cluster import ProcessCluster  # noqa: E402
+from support.s3 import enter_network_namespace  # noqa: E402
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -52,6 +53,13 @@ def process_cluster():
     """A ProcessCluster that is not yet started."""
     with contextlib.ExitStack() as stack:
         yield ProcessCluster(stack)
+
+
+@pytest.fixture
+def isolated_cluster(process_cluster: ProcessCluster) -> ProcessCluster:
+    """A cluster that is not yet started. It and the test have their own network namespace."""
+    process_cluster.resource_stack.enter_context(enter_network_namespace())
+    return process_cluster
 
 
 @pytest.fixture(scope="module")

@@ -60,6 +60,41 @@ TEST_F(ControlHostTest, StoppedStandbyDegradesTheClusterUntilItReturns) {
   EXPECT_EQ(read_status().health(), "ok");
 }
 
+TEST_F(ControlHostTest, AnnouncedStopCountsAtOnceAndCoversTheEtcdMemberOfItsHost) {
+  bool has_stopped = false;
+  standby_->stop_service([&] { has_stopped = true; });
+  ASSERT_TRUE(world_.run_until([&] { return has_stopped; }, 1s));
+  standby_.reset();
+  world_.run_for(20ms);
+  EXPECT_THAT(read_status().causes(), ElementsAre(HasSubstr("manager other is down")));
+
+  etcd_.get_server_statuses()[1].is_up = false;
+  start_standby();
+  for (int count = 0; count < 100; ++count) {
+    world_.run_for(100ms);
+    ASSERT_EQ(read_status().health(), "degraded") << count;
+  }
+  etcd_.get_server_statuses()[1].is_up = true;
+  world_.run_for(3s);
+  EXPECT_EQ(read_status().health(), "ok");
+}
+
+TEST_F(ControlHostTest, StopDoesNotWaitForAnUnreachableEtcd) {
+  world_.get_network().set_partitioned("other", SimulatedEtcd::kHost, true);
+  bool has_stopped = false;
+  standby_->stop_service([&] { has_stopped = true; });
+  EXPECT_TRUE(world_.run_until([&] { return has_stopped; }, ManagerOptions().leader_timeout + 1ms));
+}
+
+TEST_F(ControlHostTest, RestartedLeaderDoesNotCountADeadStandby) {
+  standby_.reset();
+  restart_manager();
+  for (int count = 0; count < 100; ++count) {
+    world_.run_for(100ms);
+    ASSERT_EQ(read_status().health(), "degraded") << count;
+  }
+}
+
 TEST_F(ControlHostTest, DeletingItsKeyRetiresAManager) {
   standby_.reset();
   world_.run_for(10s);

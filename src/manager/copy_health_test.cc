@@ -168,6 +168,43 @@ TEST_F(CopyHealthTest, NodeThatReachesNobodyMakesNoOtherNodeUnreachable) {
   EXPECT_EQ(get_node_info(2).fault(), "");
 }
 
+TEST_F(CopyHealthTest, EachNodeOfAHostShowsWhetherItCanOpenConnections) {
+  start_cluster(3);
+  for (int index = 3; index < 9; ++index) {
+    Host& host = hosts_.emplace_back(world_, fmt::format("node-{}", index));
+    host.store.id = index + 1;
+    host.store.host = "large-host";
+    start_node(index);
+  }
+  world_.run_for(5s);
+  for (int index = 3; index < 9; ++index) {
+    hosts_[index].store.unreachable_node_ids = {get_node_id(0), get_node_id(1), get_node_id(2)};
+  }
+  world_.run_for(5s);
+  for (int index = 0; index < 9; ++index) {
+    EXPECT_EQ(get_node_info(index).fault(), index < 3 ? "" : "cannot_connect") << index;
+  }
+}
+
+// A fake node reports no write_stall_seconds, like one of release 0.3.0.
+TEST_F(CopyHealthTest, OlderNodeHasAFaultOnlyIfItsJournalStandsStillAndItsPeersAreFast) {
+  start_cluster(4);
+  world_.run_for(5s);
+  hosts_[0].store.device_delay_us = 5'000'000;
+  hosts_[0].store.is_journal_advancing = true;
+  world_.run_for(6s);
+  EXPECT_EQ(get_node_info(0).fault(), "");
+  for (Host& host : hosts_) {
+    host.store.device_delay_us = 5'000'000;
+    host.store.is_journal_advancing = false;
+  }
+  world_.run_for(6s);
+  EXPECT_EQ(get_node_info(0).fault(), "");
+  hosts_[1].store.device_delay_us = hosts_[2].store.device_delay_us = 0;
+  world_.run_for(1s);
+  EXPECT_EQ(get_node_info(0).fault(), "device");
+}
+
 TEST_F(CopyHealthTest, DeadVoterDoesNotCountBecauseItsPeerOmitsIt) {
   start_cluster(30);
   create_volumes(1);

@@ -197,6 +197,10 @@ def find_manager(cluster: Cluster, state: str) -> str:
     return names[0]
 
 
+def is_ok(cluster: Cluster) -> bool:
+    return bool(cluster.get_status()["health"] == "ok")
+
+
 def get_node(cluster: Cluster, name: str) -> Any:
     return next(node for node in cluster.get_status()["nodes"] if node["name"] == name)
 

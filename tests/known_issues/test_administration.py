@@ -7,11 +7,9 @@ import time
 from e2e.test_name_resolution import RESOLVER_FILES, SERVER_FAILURE, NameServer
 from known_issues.expectations import (
     expect_success, expect_true, fails_always, fails_sometimes, poll_until)
-from known_issues.network_faults import (
-    FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
 from known_issues.steps import (
     OLD_BLOCK, add_relayed_gateway, create_disk, find_manager, get_highest_usage, get_node,
-    restart_manager, run_with_timeout, start_program, wait_until_down)
+    run_with_timeout, start_program, wait_until_down)
 from support.api import ApiClient
 from support.cluster import BINARY, MIB, wait_until
 from support.nbd_client import NbdClient
@@ -70,20 +68,6 @@ def test_snapshot_succeeds_after_a_manager_failover_without_dns(
 
 
 @fails_sometimes
-def test_clone_leaves_a_node_that_cannot_open_connections(isolated_cluster: ProcessCluster) -> None:
-    cluster = isolated_cluster
-    mark_daemons(cluster, "node-0")
-    cluster.start_cluster(nodes=5, manager_settings={"member_timeout": "3s"})
-    create_disk(cluster, 32 * MIB, os.urandom(4 * MIB))
-    cluster.run_command("snapshot", "create", "disk@base")
-    cluster.wait_until_healthy()
-    set_packet_rules(f"{FROM_MARKED_DAEMON} tcp dport {NODE_PORTS} drop")
-    cluster.run_command("volume", "create", "clone", "--from", "disk@base")
-
-    expect_success(run_with_timeout(cluster, "volume", "wait", "clone", timeout_seconds=20))
-
-
-@fails_sometimes
 def test_salvage_avoids_a_hung_device(process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     cluster.start_cluster(nodes=0)
@@ -105,24 +89,6 @@ def test_salvage_avoids_a_hung_device(process_cluster: ProcessCluster) -> None:
 
     expect_true(path.exists(), result.stderr)
     assert path.read_bytes().startswith(contents)
-
-
-@fails_always
-def test_rebuilt_nodes_of_a_dead_host_are_removed_after_a_manager_restart(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    names = [cluster.add_node(host="large-host") for _ in range(3)]
-    cluster.wait_until_joined()
-    create_disk(cluster, 32 * MIB, OLD_BLOCK)
-    cluster.kill_processes(*names)
-    wait_until(lambda: all(node["state"] == "down" and node["replica_count"] == 0
-                           and node["spare_count"] == 0 for node in cluster.get_status()["nodes"]
-                           if node["name"] in names), "the copies are rebuilt")
-    restart_manager(cluster)
-    time.sleep(8)  # The new leader waits for the reports of all nodes.
-
-    expect_success(cluster.run_command("node", "remove", names[0], check=False))
 
 
 @fails_sometimes

@@ -1,0 +1,257 @@
+// Faults that leave a node's heartbeats and reads intact, and overload, which resembles them.
+
+#include <gmock/gmock.h>
+
+#include "sim/scenarios/cluster_fixture.h"
+
+namespace steadydisk::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+class CopyEvidenceTest : public ClusterFixture {
+ protected:
+  using Faults = std::map<std::string, std::string>;  // By node name.
+
+  explicit CopyEvidenceTest(size_t node_count = 6, uint64_t device_size = 32 << 20)
+      : ClusterFixture(node_count, device_size) {}
+
+  void SetUp() override {
+    ClusterFixture::SetUp();
+    world.run_for(15s);
+    voters = list_voters();
+  }
+  Faults list_faults() {
+    Faults faults;
+    for (const auto status = get_status(); const proto::NodeInfo& node : status.nodes()) {
+      if (!node.fault().empty()) {
+        faults[node.name()] = node.fault();
+      }
+    }
+    return faults;
+  }
+  bool is_stop_allowed(const NodeHost& node) {
+    return execute_request("check_node_stop { names: '" + node.get_name() + "' }").has_value();
+  }
+  void set_connections_blocked(const NodeHost& client, bool is_blocked) {
+    for (const auto& node : cluster.get_nodes()) {
+      world.get_network().set_connections_blocked(client.get_name(), node->get_name(), is_blocked);
+    }
+  }
+
+  std::vector<NodeHost*> voters;
+};
+
+class HungWritesTest : public CopyEvidenceTest, public testing::WithParamInterface<FormatVersion> {
+ protected:
+  HungWritesTest() { select_cluster_version(GetParam()); }
+};
+
+TEST_P(HungWritesTest, IdleCopyDoesNotCountAndIsRebuilt) {
+  voters[2]->get_disk().set_writes_hanging(true);
+  EXPECT_FALSE(is_stop_allowed(*voters[1]));
+  world.run_for(1s);
+  EXPECT_EQ(list_faults(), (Faults{{voters[2]->get_name(), "device"}}));
+  EXPECT_EQ(get_status().degraded_group_count(), 1);
+  world.run_for(20s);
+  EXPECT_THAT(list_voters(), Not(Contains(voters[2])));
+  voters[2]->get_disk().set_writes_hanging(false);
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+}
+
+TEST_P(HungWritesTest, VolumeIsUnavailableIfAllDevicesHang) {
+  for (const auto& node : cluster.get_nodes()) {
+    node->get_disk().set_writes_hanging(true);
+  }
+  world.run_for(12s);
+  const proto::ClusterStatus status = get_status();
+  ASSERT_EQ(status.unavailable_volume_count(), 1);
+  EXPECT_EQ(status.unavailable_volumes(0).reason(), "no_quorum");
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, HungWritesTest,
+                         testing::Values(kPreviousVersion, kNewestVersion));
+
+// The parameter is the number of nodes. Above 17, they do not all ping each other.
+class IdleLinkTest : public CopyEvidenceTest, public testing::WithParamInterface<size_t> {
+ protected:
+  IdleLinkTest() : CopyEvidenceTest(GetParam()) {}
+};
+
+TEST_P(IdleLinkTest, NodeThatCannotOpenConnectionsLosesItsCopies) {
+  set_connections_blocked(*voters[2], true);
+  world.run_for(5s);
+  EXPECT_EQ(list_faults(), (Faults{{voters[2]->get_name(), "cannot_connect"}}));
+  EXPECT_EQ(get_status().degraded_group_count(), 1);
+  world.run_for(20s);
+  EXPECT_THAT(list_voters(), Not(Contains(voters[2])));
+  set_connections_blocked(*voters[2], false);
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+}
+
+TEST_P(IdleLinkTest, BrokenLinkDegradesItsGroupAndBlamesNoNode) {
+  for (NodeHost* client : voters) {
+    for (NodeHost* server : voters) {
+      if (client == server) {
+        continue;
+      }
+      world.get_network().set_connections_blocked(client->get_name(), server->get_name(), true);
+      world.run_for(8s);
+      const proto::ClusterStatus status = get_status();
+      EXPECT_EQ(status.degraded_group_count(), 1);
+      EXPECT_THAT(status.causes(),
+                  Contains(HasSubstr(client->get_name() + " to " + server->get_name())));
+      EXPECT_THAT(list_faults(), IsEmpty());
+      world.get_network().heal_partitions();
+      world.run_for(3s);
+      EXPECT_EQ(get_status().health(), "ok");
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, IdleLinkTest, testing::Values(4, 24));
+
+TEST_F(CopyEvidenceTest, CloneLeavesANodeThatCannotFetchFromItsOrigin) {
+  ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
+  // Two nodes stay connected, so none of the others has a fault.
+  const auto blocked = std::ranges::find_if(cluster.get_nodes(), [&](const auto& node) {
+    return std::ranges::count(voters, node.get()) == 0;
+  });
+  const std::string name = (*blocked)->get_name();
+  for (const NodeHost* voter : voters) {
+    world.get_network().set_connections_blocked(name, voter->get_name(), true);
+  }
+  ASSERT_TRUE(
+      execute_request("create_volumes { names: 'clone' origin { volume: 'v' snapshot: 's' } }"));
+  const auto get_clone = [&] {
+    return execute_request("list_volumes { name: 'clone' }").value().volumes(0);
+  };
+  ASSERT_THAT(get_clone().groups(0).nodes(), Contains(name));
+  world.run_for(60s);
+  EXPECT_THAT(list_faults(), IsEmpty());
+  EXPECT_TRUE(execute_request("delete_snapshots { snapshot: 's' }"));
+}
+
+// Three nodes, so no copy is replaced.
+class ThreeNodeEvidenceTest : public CopyEvidenceTest {
+ protected:
+  ThreeNodeEvidenceTest() : CopyEvidenceTest(3) {}
+
+  static const StoredReplica& get_replica(NodeHost& node) {
+    return *node.get_store()->list_replicas().front();
+  }
+};
+
+TEST_F(ThreeNodeEvidenceTest, ReturnedNodeWithABlockedPortIsNoCopy) {
+  for (const NodeHost* voter : {voters[1], voters[2]}) {
+    world.get_network().set_ports_blocked(voter->get_name(), true);
+  }
+  world.get_network().set_partitioned(voters[2]->get_name(), "manager0", true);
+  world.run_for(10s);
+  world.get_network().set_partitioned(voters[2]->get_name(), "manager0", false);
+  for (int count = 0; count < 20; ++count) {
+    world.run_for(250ms);
+    ASSERT_EQ(get_status().single_copy_group_count(), 1) << count;
+  }
+}
+
+TEST_F(ThreeNodeEvidenceTest, RestartedCopyCountsOnlyOnceItHasCaughtUp) {
+  NodeHost& backup = *voters[2];
+  backup.crash(CrashKind::kKill);
+  for (uint32_t chunk = 0; chunk < 3; ++chunk) {
+    ASSERT_TRUE(write_chunk(chunk, 2));
+  }
+  world.get_network().set_host_delay(voters[0]->get_name(), 30ms);
+  backup.start();
+  world.run_until([&] { return backup.get_store() != nullptr; }, 1s);
+  for (int count = 0; count < 500; ++count) {
+    world.run_for(2ms);
+    if (get_status().health() == "ok") {
+      EXPECT_FALSE(get_replica(backup).get_metadata().restart);
+      return;
+    }
+  }
+  ADD_FAILURE() << "health is not ok";
+}
+
+// Every device and link is saturated, and no node has a fault.
+class UniformOverloadTest : public CopyEvidenceTest, public testing::WithParamInterface<Duration> {
+ protected:
+  UniformOverloadTest() : CopyEvidenceTest(6, uint64_t{512} << 20) {}
+
+  void start_request_loop(Volume& target, uint32_t chunk) {
+    target.write(chunk * kChunkBytes, make_chunk(chunk, 2), [=, this, &target](const auto& result) {
+      EXPECT_TRUE(result);
+      ++completed_count;
+      start_request_loop(target, chunk);
+    });
+  }
+  std::set<MemberId> list_member_ids() {
+    std::set<MemberId> ids;
+    for (const auto& node : cluster.get_nodes()) {
+      for (const StoredReplica* replica : node->get_store()->list_replicas()) {
+        ids.insert(replica->get_member_id());
+      }
+    }
+    return ids;
+  }
+
+  std::vector<std::unique_ptr<Volume>> volumes;
+  uint64_t completed_count = 0;
+};
+
+TEST_P(UniformOverloadTest, CausesNoVerdictAndNoRebuild) {
+  for (int index = 0; index < 11; ++index) {
+    const std::string name = fmt::format("v{}", index);
+    ASSERT_TRUE(
+        execute_request(fmt::format("create_volumes {{ names: '{}' size_bytes: 4194304 }}", name)));
+    ASSERT_TRUE(execute_request(
+        fmt::format("attach_volumes {{ names: '{}' gateway: 'gateway{}' }}", name, index % 2)));
+    volumes.push_back(open_export(name, index % 2));
+  }
+  world.run_for(40s);
+  const std::set<MemberId> member_ids = list_member_ids();
+  // Each connection carries 1.6 MB/s.
+  world.get_network().get_options().window_bytes = 32 << 10;
+  world.get_network().get_options().latency = {20ms, 21ms};
+  for (const auto& node : cluster.get_nodes()) {
+    node->get_disk().get_options().time_per_byte = GetParam();
+  }
+  for (const auto& target : volumes) {
+    for (uint32_t chunk = 0; chunk < kChunkCount; ++chunk) {
+      start_request_loop(*target, chunk);
+    }
+  }
+  uint64_t max_delay_us = 0;
+  for (int count = 0; count < 240; ++count) {
+    world.run_for(250ms);
+    const proto::ClusterStatus status = get_status();
+    ASSERT_THAT(status.causes(), Not(Contains(HasSubstr("broken link")))) << count;
+    for (const proto::NodeInfo& node : status.nodes()) {
+      ASSERT_EQ(node.fault(), "") << count << testing::PrintToString(status.causes());
+      max_delay_us = std::max(max_delay_us, node.statistics().device_delay_us());
+    }
+  }
+  std::cerr << "DEBUG " << max_delay_us << " " << completed_count << "\n";
+  EXPECT_GT(completed_count, 0);
+  EXPECT_EQ(list_member_ids(), member_ids);
+}
+
+INSTANTIATE_TEST_SUITE_P(TimesPerByte, UniformOverloadTest,
+                         testing::Values(20ns, 200ns, 500ns, 1000ns));
+
+TEST_F(CopyEvidenceTest, BriefStallOfAllWritesIsNoFault) {
+  for (const auto& node : cluster.get_nodes()) {
+    node->get_disk().set_writes_hanging(true);
+  }
+  for (int count = 0; count < 32; ++count) {
+    world.run_for(250ms);
+    ASSERT_THAT(list_faults(), IsEmpty()) << count;
+  }
+}
+
+}  // namespace
+}  // namespace steadydisk::sim
