@@ -23,6 +23,13 @@ and is none for `ok-to-stop` or an eviction.
 It is not `kLagging`, which replaces a member and releases its cached entries, and not `kIncomplete`, which would keep a
 drain from moving it.
 
+The first version replaced no such copy. Three tests of `GrayTest` then showed that the groups of a slow node stayed
+degraded. A node that has been slow for a third of `member_timeout` now loses delayed copies, like lagging ones.
+
+Five real nodes with links of 40 Mbit/s and 50 ms for each device operation ran 512 concurrent writes for 60 s. Before
+and after, no node had a fault, no voter changed, and about 60% of the samples were `unavailable` for stalled requests.
+The share of `degraded` rose from 2% to 20%.
+
 ## Test
 
 `CopyDelayTest` and `test_status_does_not_count_a_copy_that_is_seconds_behind`.

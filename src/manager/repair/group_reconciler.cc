@@ -343,7 +343,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
 
 MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth& health) {
   // A copy on a slow node can fall behind and catch up in turn, and so never reach the timeout.
-  if (health.count_voters(MemberCondition::kComplete) == kReplicaCount - 1) {
+  if (std::ranges::count_if(health.voters, &MemberHealth::is_current) == kReplicaCount - 1) {
     for (int index = 0; index < group.record.voters_size(); ++index) {
       const NodeState& node = state_.get_node(group.record.voters(index).node_id());
       // No entry with data can reach a node whose link drops large packets.
@@ -352,7 +352,7 @@ MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth&
                                         : get_node_fault_timeout(context_.options);
       if (node.is_slow && health.voters[index].condition >= MemberCondition::kLagging &&
           health.voters[index].condition != MemberCondition::kFaulty &&
-          !health.voters[index].has_no_gaps() &&
+          (!health.voters[index].has_no_gaps() || health.voters[index].is_behind) &&
           context_.get_time() - node.slow_start_time >= grace_period) {
         count_rare_path<"manager.slow_member_expired">();
         return group.record.voters(index).id();

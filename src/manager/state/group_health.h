@@ -24,7 +24,7 @@ struct MemberHealth {
   MemberCondition condition = MemberCondition::kLost;
   // Set from kUnverified up, and valid until the next report.
   const MemberReport* report = nullptr;
-  // It lacks committed entries, and is receiving them. That is no reason to replace it.
+  // It lacks committed entries, and is receiving them. Only on a slow node is it replaced for that.
   bool is_behind = false;
 
   bool is_gone() const { return condition <= MemberCondition::kDown; }

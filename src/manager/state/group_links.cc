@@ -140,14 +140,13 @@ std::string describe_broken_links(const ClusterState& state, const GroupEntry& g
 }
 
 std::optional<std::pair<NodeId, NodeId>> find_broken_voter_link(const ClusterState& state,
-                                                                const proto::GroupRecord& group) {
-  for (const proto::MemberRecord& source : group.voters()) {
-    for (const proto::MemberRecord& target : group.voters()) {
-      const NodeState& source_node = state.get_node(source.node_id());
-      const NodeState& target_node = state.get_node(target.node_id());
-      if (source_node.is_working() && target_node.is_working() &&
-          is_link_broken(source_node, target_node)) {
-        return std::pair(source.node_id(), target.node_id());
+                                                                const GroupHealth& health) {
+  for (const MemberHealth& source : health.voters) {
+    for (const MemberHealth& target : health.voters) {
+      if (source.is_voting() && target.is_voting() &&
+          is_link_broken(state.get_node(source.report->member.node_id),
+                         state.get_node(target.report->member.node_id))) {
+        return std::pair(source.report->member.node_id, target.report->member.node_id);
       }
     }
   }

@@ -26,10 +26,10 @@ bool has_reachable_complete_copy(const ClusterState& state, const GroupEntry& gr
 std::string describe_broken_links(const ClusterState& state, const GroupEntry& group,
                                   const GatewayState* gateway);
 
-// The source and target of a link between the working nodes of two voters. The failure of the third
-// voter would stall the group.
+// The source and target of a link between the nodes of two members that vote. The failure of the
+// third voter would stall the group.
 std::optional<std::pair<NodeId, NodeId>> find_broken_voter_link(const ClusterState& state,
-                                                                const proto::GroupRecord& group);
+                                                                const GroupHealth& health);
 // The voters that have all data, except those that every other running voter fails to reach. That
 // precedes NodeFault::kUnreachable, which waits for reports from after the node's last absence.
 int count_reachable_copies(const ClusterState& state, const proto::GroupRecord& group,

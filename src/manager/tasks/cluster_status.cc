@@ -69,7 +69,7 @@ class StatusService::StatusBuilder {
       }
       count += node.group_ids.size();
       for (const GroupId id : node.group_ids) {
-        if (find_broken_voter_link(state_, state_.find_group(id)->record)) {
+        if (find_broken_voter_link(state_, assess_group(state_, *state_.find_group(id)))) {
           partitioned_group_ids_.insert(id);
         }
       }
@@ -107,7 +107,7 @@ class StatusService::StatusBuilder {
           health.is_current() &&
           (health.has_primary() || is_changing_primary(state_, group, context_.get_time()));
       const bool is_colocated = count_colocated_voters(state_, group.record) > 0;
-      const auto broken_link = find_broken_voter_link(state_, group.record);
+      const auto broken_link = find_broken_voter_link(state_, health);
       if (!group.volume->record.is_ready() || (is_complete && !is_colocated && !broken_link)) {
         continue;
       }
