@@ -63,10 +63,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.node }} is {{ $labels.state }}"}
       - alert: SteadydiskNodeFault
-        expr: steadydisk_node_fault == 1
+        expr: steadydisk_node_info{state="up"} and ignoring (host, rack, state, mode) steadydisk_node_up == 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Node {{ $labels.node }} runs, but cannot serve: {{ $labels.fault }}"}
+        annotations: {summary: "Node {{ $labels.node }} runs, but cannot serve"}
       - alert: SteadydiskDuplicateProcess
         expr: steadydisk_duplicate_processes > 0
         labels: {severity: warning}
