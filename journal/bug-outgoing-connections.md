@@ -31,6 +31,9 @@ nothing.
 Above 17 nodes, each node pings the other voters of its groups in turn, one a second, or up to three in a cluster below
 33 nodes. One that does not answer stays monitored. Pinging them all the time would restore the [mesh](ping-mesh.md).
 
+The first version let any voter that did not list the node as unreachable refute the others. Seed 9066 still failed,
+because that voter had just restarted. Only an answer refutes them now.
+
 ## Test
 
 `IdleLinkTest`, `BlockedPortTest`, `ReturnedNodeWithABlockedPortIsNoCopy`,

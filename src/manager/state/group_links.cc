@@ -1,6 +1,8 @@
 #include "manager/state/group_links.h"
 
 #include <algorithm>
+#include <iterator>
+#include <span>
 
 #include "manager/state/names.h"
 
@@ -25,6 +27,24 @@ bool runs_without_manager(const NodeState& node) {
 
 bool is_link_broken(const NodeState& source, const NodeState& target) {
   return source.is_up() && target.is_up() && !is_reachable(source.presence, target);
+}
+
+// A peer that has just restarted lists `node` only as silent, which refutes nothing.
+bool is_unreachable_from(const ClusterState& state, std::span<const NodeId> peer_ids,
+                         const NodeState& node) {
+  bool has_broken_link = false;
+  for (const NodeId id : peer_ids) {
+    const NodeState& peer = state.get_node(id);
+    if (&peer == &node || !peer.is_up() || !peer.presence.links ||
+        peer.fault == NodeFault::kCannotConnect) {
+      continue;
+    }
+    if (!std::ranges::binary_search(peer.presence.links->silent_node_ids(), node.record.id())) {
+      return false;
+    }
+    has_broken_link |= is_link_broken(peer, node);
+  }
+  return has_broken_link;
 }
 
 // A node's report omits the peers that it does not ping, so only the assigned observers, or
@@ -155,22 +175,17 @@ std::optional<std::pair<NodeId, NodeId>> find_broken_voter_link(const ClusterSta
 
 int count_reachable_copies(const ClusterState& state, const proto::GroupRecord& group,
                            const GroupHealth& health) {
-  int copy_count = 0;
-  for (int index = 0; index < group.voters_size(); ++index) {
-    const NodeState& node = state.get_node(group.voters(index).node_id());
-    int peer_count = 0;
-    int broken_link_count = 0;
-    for (const proto::MemberRecord& voter : group.voters()) {
-      const NodeState& peer = state.get_node(voter.node_id());
-      if (&peer != &node && peer.is_up() && peer.fault != NodeFault::kCannotConnect) {
-        ++peer_count;
-        broken_link_count += is_link_broken(peer, node) ? 1 : 0;
-      }
+  absl::InlinedVector<NodeId, kReplicaCount> voter_node_ids;
+  std::ranges::transform(group.voters(), std::back_inserter(voter_node_ids),
+                         &proto::MemberRecord::node_id);
+  return static_cast<int>(std::ranges::count_if(health.voters, [&](const MemberHealth& voter) {
+    if (!voter.has_all_data()) {
+      return false;
     }
-    const bool is_unreachable = peer_count > 0 && broken_link_count == peer_count;
-    copy_count += health.voters[index].has_all_data() && !is_unreachable ? 1 : 0;
-  }
-  return copy_count;
+    const NodeState& node = state.get_node(voter.report->member.node_id);
+    return !is_unreachable_from(state, voter_node_ids, node) &&
+           !is_unreachable_from(state, node.observer_ids, node);
+  }));
 }
 
 bool has_broken_link(const ClusterState& state, const ProcessPresence& presence) {

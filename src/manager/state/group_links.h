@@ -30,8 +30,9 @@ std::string describe_broken_links(const ClusterState& state, const GroupEntry& g
 // third voter would stall the group.
 std::optional<std::pair<NodeId, NodeId>> find_broken_voter_link(const ClusterState& state,
                                                                 const GroupHealth& health);
-// The voters that have all data, except those that every other running voter fails to reach. That
-// precedes NodeFault::kUnreachable, which waits for reports from after the node's last absence.
+// The voters that have all data, except those that all other running voters, or all their
+// observers, fail to reach. That precedes NodeFault::kUnreachable, which waits for reports from
+// after the node's last absence.
 int count_reachable_copies(const ClusterState& state, const proto::GroupRecord& group,
                            const GroupHealth& health);
 

@@ -154,6 +154,9 @@ TEST_F(ThreeNodeEvidenceTest, ReturnedNodeWithABlockedPortIsNoCopy) {
   world.get_network().set_partitioned(voters[2]->get_name(), "manager0", true);
   world.run_for(10s);
   world.get_network().set_partitioned(voters[2]->get_name(), "manager0", false);
+  // Its first reports list the blocked nodes only as silent.
+  voters[0]->crash(CrashKind::kKill);
+  voters[0]->start();
   for (int count = 0; count < 20; ++count) {
     world.run_for(250ms);
     ASSERT_EQ(get_status().single_copy_group_count(), 1) << count;
