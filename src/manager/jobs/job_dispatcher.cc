@@ -15,10 +15,10 @@ constexpr Duration kReconnectTimeout = 3 * kWorkerHeartbeatInterval;
 constexpr Duration kStepInterval = 100ms;
 constexpr Duration kUnsupportedJobDelay = 1s;
 constexpr Duration kAvoidanceDuration = 1min;
-// A call to the repository counts as failing after the first, and ends its attempt after the
-// second.
-constexpr Duration kBlockedCallAlarmDuration = 30s;
-constexpr Duration kBlockedCallTimeout = 10min;
+// A blocked attempt counts as failing after the first, and ends after a multiple of the second.
+// That grows with each failure, so that a long step without progress reports can still finish.
+constexpr Duration kBlockedAttemptAlarmDuration = 30s;
+constexpr Duration kBlockedAttemptTimeout = 10min;
 // Long enough that the jobs of a hung repository do not fill each step.
 constexpr Duration kBlockedJobDelay = 10s;
 // Bounds a step's work while the jobs wait for particular workers.
@@ -39,6 +39,7 @@ void JobDispatcher::handle_heartbeat(ConnectionId id, const proto::WorkerHeartbe
   worker.name = heartbeat.name();
   worker.slot_count = heartbeat.slot_count();
   worker.heartbeat_time = now;
+  worker.supported_version = context_.leader.server.find_software(id)->supported_version();
   worker.supports_prune_stages = heartbeat.supports_prune_stages();
   worker.blocked_thread_counts = {heartbeat.blocked_thread_counts().begin(),
                                   heartbeat.blocked_thread_counts().end()};
@@ -49,13 +50,13 @@ void JobDispatcher::handle_heartbeat(ConnectionId id, const proto::WorkerHeartbe
     if (is_current) {
       entry->blocked_duration = std::chrono::seconds(attempt.blocked_seconds());
       entry->wait_reason =
-          entry->blocked_duration < kBlockedCallAlarmDuration
+          entry->blocked_duration < kBlockedAttemptAlarmDuration
               ? ""
-              : fmt::format("repository '{}' has not answered worker '{}' for {} s",
+              : fmt::format("repository '{}' or the nodes have not answered worker '{}' for {} s",
                             entry->record.job().repository(), worker.name,
                             attempt.blocked_seconds());
       proto::JobResult result = attempt.result();
-      if (entry->blocked_duration >= kBlockedCallTimeout) {
+      if (entry->blocked_duration >= kBlockedAttemptTimeout * (entry->record.failure_count() + 1)) {
         set_job_error(result, {ErrorCode::kUnavailable, entry->wait_reason});
         result.set_is_repository_inaccessible(true);
       } else if (!attempt.has_result()) {
@@ -103,6 +104,17 @@ std::vector<std::string> JobDispatcher::list_worker_names() const {
   return names;
 }
 
+std::vector<std::string> JobDispatcher::list_outdated_workers(uint32_t version) const {
+  std::vector<std::string> names;
+  for (const auto& [id, worker] : workers_) {
+    if (worker.supported_version < version) {
+      names.push_back(worker.name);
+    }
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
 void JobDispatcher::run_step() {
   expire_attempts();
   for (auto& [id, worker] : workers_) {
@@ -140,7 +152,11 @@ void JobDispatcher::expire_attempts() {
   }
 }
 
-std::string JobDispatcher::find_missing_support(const Worker& worker, const proto::Job& job) {
+std::string JobDispatcher::find_missing_support(const Worker& worker, const proto::Job& job) const {
+  if (const FormatVersion version = context_.leader.state.get_cluster_version();
+      worker.supported_version < version) {
+    return fmt::format("no worker supports cluster_version={}; upgrade one", version);
+  }
   return job.has_prune() && !worker.supports_prune_stages
              ? "a prune needs a worker that is newer than release 0.3.0; upgrade one"
              : "";
@@ -228,6 +244,7 @@ bool JobDispatcher::assign_job(JobEntry& entry, ConnectionId id, const Worker& w
   proto::FromManager message;
   proto::JobAssignment& assignment = *message.mutable_worker_update()->add_assignments();
   assignment.set_attempt_id(context_.queue.allocate_id(job));
+  assignment.set_cluster_id(context_.leader.state.get_cluster_id());
   if (job.has_initialize()) {
     *assignment.mutable_repository() = job.initialize().repository();
     prepare_initialization(context_, job, assignment);
@@ -238,7 +255,16 @@ bool JobDispatcher::assign_job(JobEntry& entry, ConnectionId id, const Worker& w
     context_.queue.fail_job(entry, prepared.error());
     return false;
   }
+  // Release 0.3.0 would return such a base as its result, even if a schedule will prune it.
+  for (proto::JobVolume& volume : *entry.record.mutable_job()->mutable_volumes()) {
+    if (worker.supported_version <= kRelease03Version &&
+        volume.base_identity() == volume.identity()) {
+      volume.clear_base_snapshot();
+      volume.clear_base_identity();
+    }
+  }
   *assignment.mutable_job() = job;
+  assignment.set_failure_count(entry.record.failure_count());
   entry.connection_id = id;
   entry.expiry_time = context_.leader.get_time() + kAttemptTimeout;
   context_.queue.start_attempt(entry, assignment.attempt_id(), worker.name);
