@@ -171,6 +171,7 @@ class StatusService::StatusBuilder {
     }
     if (partitioned_count_ > 0) {
       std::vector<std::string> links;
+      links.reserve(broken_links_.size());
       for (const auto& [source_id, target_id] : broken_links_) {
         links.push_back(fmt::format("{} to {}", state_.get_node(source_id).record.name(),
                                     state_.get_node(target_id).record.name()));
