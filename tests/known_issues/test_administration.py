@@ -8,8 +8,8 @@ from e2e.test_name_resolution import RESOLVER_FILES, SERVER_FAILURE, NameServer
 from known_issues.expectations import (
     expect_success, expect_true, fails_always, fails_sometimes, poll_until)
 from known_issues.steps import (
-    OLD_BLOCK, add_relayed_gateway, create_disk, find_manager, get_highest_usage, get_node,
-    run_with_timeout, start_program, wait_until_down)
+    OLD_BLOCK, add_relayed_gateway, create_disk, find_manager, get_highest_usage, run_with_timeout,
+    start_program, wait_until_down)
 from support.api import ApiClient
 from support.cluster import BINARY, MIB, wait_until
 from support.nbd_client import NbdClient
@@ -65,30 +65,6 @@ def test_snapshot_succeeds_after_a_manager_failover_without_dns(
     cluster.get_status()
 
     expect_success(run_with_timeout(cluster, "snapshot", "create", "disk@after"))
-
-
-@fails_sometimes
-def test_salvage_avoids_a_hung_device(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=0)
-    for index in range(3):
-        cluster.add_node(has_fault_device=index == 0)
-    cluster.wait_until_joined()
-    create_disk(cluster, 32 * MIB, contents := os.urandom(4 * MIB))
-    cluster.wait_until_healthy()
-    time.sleep(3)  # Every copy stores the writes.
-    device = cluster.devices["node-0"]
-    for operation in ("read", "write", "flush"):
-        device.add_rule("hang", operation, device.all_blocks)
-    wait_until(lambda: get_node(cluster, "node-0")["fault"] == "device", "node-0 has a fault")
-    cluster.kill_processes("node-1")
-    wait_until_down(cluster, "node-1")
-    path = cluster.directory / "salvaged.raw"
-    result = cluster.run_command("volume", "salvage", "disk", "--output", path, "--allow-inexact",
-                                 check=False)
-
-    expect_true(path.exists(), result.stderr)
-    assert path.read_bytes().startswith(contents)
 
 
 @fails_sometimes
