@@ -207,8 +207,10 @@ def garble_next_journal_block(store_path: Path) -> None:
         end = last = max(position for position in map(get_position, blocks) if position < 1 << 40)
         while get_position(blocks[end % len(blocks)]) == last:
             end += 1
-        store.seek(blocks[end % len(blocks)] * BLOCK_BYTES)
-        store.write(os.urandom(BLOCK_BYTES))
+        # One intact block of a record proves that it is torn, and the first may be padding.
+        for position in range(end, end + 3):
+            store.seek(blocks[position % len(blocks)] * BLOCK_BYTES)
+            store.write(os.urandom(BLOCK_BYTES))
         store.flush()
 
 

@@ -15,7 +15,6 @@ from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 
-
 @fails_sometimes
 @pytest.mark.usefixtures("raise_file_limit")
 def test_writes_resume_without_a_manager_after_a_partition_and_a_power_loss(
