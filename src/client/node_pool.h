@@ -64,6 +64,8 @@ class NodePool {
   Duration get_commit_latency() const { return estimator_.get_commit_latency(get_time()); }
   const HealthEstimator& get_estimator() const { return estimator_; }
 
+  bool has_received_message() const { return last_message_time_ != Instant(); }
+
   const Runtime& get_runtime() const { return runtime_; }
   ClusterId get_cluster_id() const { return cluster_id_; }
   Instant get_time() const { return runtime_.loop.get_time(); }

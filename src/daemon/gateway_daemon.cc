@@ -284,9 +284,9 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
   VhostUserService vhost_user;
   if (!successor) {
     vhost_user.acquire_directory(vhost_user_directory, bound_path);
-  } else if (Result<> inherited =
-                 vhost_user.inherit_directory(vhost_user_directory, successor->get_offer(),
-                                              successor->get_offered_descriptors());
+  } else if (Result<> inherited = vhost_user.inherit_directory(
+                 vhost_user_directory, bound_path, successor->get_offer(),
+                 successor->get_offered_descriptors());
              !inherited) {
     return inherited;
   }

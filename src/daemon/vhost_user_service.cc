@@ -11,16 +11,24 @@
 #include "reload/reload.pb.h"
 
 namespace steadydisk {
+namespace {
 
-void VhostUserService::acquire_directory(std::filesystem::path directory,
-                                         const std::filesystem::path& nbd_socket) {
+std::filesystem::path resolve_directory(std::filesystem::path directory,
+                                        const std::filesystem::path& nbd_socket) {
   if (directory.empty()) {
     // Two gateways must never share the directory, since each knows only its own former clients.
     directory = nbd_socket.filename() == "nbd.sock"
                     ? nbd_socket.parent_path() / "vhost"
                     : std::filesystem::path(nbd_socket.string() + ".vhost");
   }
-  directory = std::filesystem::absolute(directory);
+  return std::filesystem::absolute(directory);
+}
+
+}  // namespace
+
+void VhostUserService::acquire_directory(const std::filesystem::path& setting,
+                                         const std::filesystem::path& nbd_socket) {
+  const std::filesystem::path directory = resolve_directory(setting, nbd_socket);
   auto lock = convert_to_utf8(directory.native()) == directory.native()
                   ? vhost_user::SocketDirectory::acquire_directory(directory)
                   : make_error(ErrorCode::kInvalidArgument, "its path is not UTF-8");
@@ -33,12 +41,15 @@ void VhostUserService::acquire_directory(std::filesystem::path directory,
   lock_ = std::move(*lock);
 }
 
-Result<> VhostUserService::inherit_directory(const std::filesystem::path& directory,
+Result<> VhostUserService::inherit_directory(const std::filesystem::path& setting,
+                                             const std::filesystem::path& nbd_socket,
                                              const reload::Offer& offer,
                                              reload::DescriptorList& descriptors) {
   directory_ = offer.vhost_user_directory();
   lock_ = descriptors.take_descriptor(offer.vhost_user_lock_descriptor());
-  if (!directory.empty() && std::filesystem::absolute(directory) != directory_) {
+  // A predecessor that could not use its directory offers none.
+  if (const std::filesystem::path directory = resolve_directory(setting, nbd_socket);
+      directory != directory_ && !(setting.empty() && directory_.empty())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "changing vhost_user_directory from \"{}\" to \"{}\" requires a restart",
                       directory_, directory.string());

@@ -15,11 +15,13 @@ namespace steadydisk {
 // Serves a gateway's attachments over vhost-user, once the cluster version has export tokens.
 class VhostUserService {
  public:
-  // An empty `directory` selects one beside `nbd_socket`. If it is unusable, the service logs why
+  // An empty `setting` selects one beside `nbd_socket`. If it is unusable, the service logs why
   // and does nothing, so that the NBD clients keep their gateway.
-  void acquire_directory(std::filesystem::path directory, const std::filesystem::path& nbd_socket);
-  // Replaces acquire_directory() in a reload. Fails if `directory` is set, and not the offer's.
-  Result<> inherit_directory(const std::filesystem::path& directory, const reload::Offer& offer,
+  void acquire_directory(const std::filesystem::path& setting,
+                         const std::filesystem::path& nbd_socket);
+  // Replaces acquire_directory() in a reload. Fails if a restart would use another directory.
+  Result<> inherit_directory(const std::filesystem::path& setting,
+                             const std::filesystem::path& nbd_socket, const reload::Offer& offer,
                              reload::DescriptorList& descriptors);
   void fill_offer(reload::Offer& offer, reload::DescriptorList& descriptors) const;
   void add_front_end(reload::Participants& participants) const;

@@ -15,6 +15,9 @@ struct ChangeQuery {
   // If set, only versions that had been replaced by this index match. It is the applied index, or
   // that of a live snapshot.
   std::optional<LogIndex> replaced_by_index;
+  // If false, a block that is a hole at both indexes does not match. If true, every tombstone above
+  // `base_index` matches, because it may have replaced a write that is also above it.
+  bool includes_all_tombstones = false;
 };
 
 // The answer for a nonempty prefix of a ChangeQuery's blocks.

@@ -57,6 +57,8 @@ class Core {
   // For the successor.
   // True once each node of its groups has answered or is suspect.
   virtual bool poll_nodes_connected() = 0;
+  // True once any node has answered, or if the cluster has none.
+  virtual bool poll_any_node_reached() = 0;
   virtual void import_volumes(const Transfer& transfer,
                               absl::FunctionRef<void()> import_connections) = 0;
   virtual void apply_finish(const Finish& finish) = 0;

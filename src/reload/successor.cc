@@ -61,9 +61,15 @@ void Successor::start_takeover(Participants participants, Handlers handlers) {
 void Successor::wait_for_nodes(Instant start_time) {
   Core& core = *participants_.core;
   const Duration elapsed_time = loop_.get_time() - start_time;
-  if (core.are_groups_loaded() &&
-      (core.poll_nodes_connected() || elapsed_time >= kConnectTimeout)) {
+  const bool is_loaded =
+      core.are_groups_loaded() && (core.poll_nodes_connected() || elapsed_time >= kConnectTimeout);
+  if (is_loaded && core.poll_any_node_reached()) {
     send_ready();
+  } else if (is_loaded && elapsed_time >= kLoadTimeout) {
+    report_error({ErrorCode::kUnavailable,
+                  fmt::format("no node has answered the new process within {} s; check its "
+                              "tls_directory, the nodes and the network",
+                              kLoadTimeout / 1s)});
   } else if (elapsed_time >= kLoadTimeout) {
     report_error(
         {ErrorCode::kUnavailable, fmt::format("a volume is not ready to be taken over after {} s; "

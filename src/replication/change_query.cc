@@ -38,7 +38,8 @@ bool is_valid_change_request(const ReadRequest& request) {
 tl::expected<ChangeQuery, Reason> make_change_query(const ReadRequest& request,
                                                     LogIndex as_of_index, const GroupState& state,
                                                     const IntervalSet& gaps, BlockNumber base_end) {
-  ChangeQuery query{request.blocks, 0, as_of_index};
+  ChangeQuery query{
+      .blocks = request.blocks, .as_of_index = as_of_index, .includes_all_tombstones = true};
   if (request.kind == ReadRequest::Kind::kExclusiveVersions) {
     query = make_exclusive_query(request, as_of_index, state);
   } else if (const std::optional<LogIndex> index = state.find_snapshot(request.base_epoch)) {
@@ -47,7 +48,7 @@ tl::expected<ChangeQuery, Reason> make_change_query(const ReadRequest& request,
     return tl::unexpected(state.head.snapshot_epoch < request.base_epoch ? Reason::kBehind
                                                                          : Reason::kNoSnapshot);
   }
-  // Gaps below the base matter too: a trim is a change only if the block had data at the base.
+  // Gaps below the base matter too, to a query that compares a tombstone with the base's version.
   if (gaps.intersects({0, query.replaced_by_index.value_or(as_of_index) + 1})) {
     count_rare_path<"replication.changes_in_gap">();
     return tl::unexpected(Reason::kIncomplete);

@@ -1,3 +1,4 @@
+#include "replication/change_query.h"
 #include "replication/group_fixture.h"
 
 namespace steadydisk {
@@ -220,6 +221,54 @@ TEST_F(WideTrimTest, OnlyTrimmedDataCountsAsChanged) {
   EXPECT_EQ(changes.end_block, kBlocksPerGroup);
   EXPECT_EQ(changes.changed_blocks,
             (IntervalSet{{20 * kBlocksPerExtent, 20 * kBlocksPerExtent + 1}}));
+}
+
+class TrimmedChangeTest : public WideTrimTest {
+ protected:
+  // Writes and trims one block in each of `extent_count` extents after a snapshot. Returns those.
+  IntervalSet write_and_trim_after_snapshot(uint32_t extent_count) {
+    EXPECT_TRUE(commit_operation(1, SnapshotUpdate{1, {{1, 2}}}));
+    world.run_for(10ms);
+    IntervalSet blocks;
+    for (uint32_t number = 0; number < 9 * extent_count; number += 9) {
+      write_and_trim(1, number);
+      blocks.insert({number * kBlocksPerExtent + 7, number * kBlocksPerExtent + 8});
+    }
+    return blocks;
+  }
+  IntervalSet list_changed_blocks(SnapshotEpoch base_epoch) {
+    const StoredReplica& stored = get_member(1).get_stored();
+    IntervalSet blocks;
+    for (BlockNumber first = 0; first < kBlocksPerGroup;) {
+      const ReadRequest request{.kind = ReadRequest::Kind::kChanges,
+                                .blocks = {first, kBlocksPerGroup - first},
+                                .base_epoch = base_epoch};
+      const BlockChanges changes =
+          stored.list_changes(make_change_query(request, watermark.index,
+                                                stored.get_applied_state(), {}, kBlocksPerGroup)
+                                  .value());
+      EXPECT_TRUE(changes.data_blocks.empty());
+      for (const Interval changed : changes.changed_blocks.get_intervals()) {
+        blocks.insert(changed);
+      }
+      first = changes.end_block;
+    }
+    return blocks;
+  }
+};
+
+TEST_F(TrimmedChangeTest, FewBlocksAreListedExactly) {
+  const IntervalSet blocks = write_and_trim_after_snapshot(10);
+  EXPECT_EQ(list_changed_blocks(1), blocks);
+  EXPECT_EQ(list_changed_blocks(0), blocks);  // As in a group that is newer than the base.
+}
+
+TEST_F(TrimmedChangeTest, WideTrimOmitsNoBlockAndStaysBetweenThem) {
+  const IntervalSet blocks = write_and_trim_after_snapshot(40);
+  const IntervalSet listed = list_changed_blocks(1);
+  EXPECT_TRUE(listed.contains_all(blocks));
+  EXPECT_LT(listed.get_intervals().size(), 40);
+  EXPECT_TRUE((IntervalSet{{0, 9 * 40 * kBlocksPerExtent}}.contains_all(listed)));
 }
 
 TEST_F(WideTrimTest, ClientCannotSendOne) {

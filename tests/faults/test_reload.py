@@ -355,6 +355,10 @@ def test_idle_tcp_client_stays_a_user_after_a_reload(make_cluster: Callable[[], 
         connect_new_client(cluster.directory / "tcp/nbd.sock", "disk").shutdown()
         assert_failure(cluster.run_command("volume", "detach", "disk", check=False), "in use")
         connect_client().shutdown()
+        assert_failure(cluster.run_command("volume", "detach", "disk", check=False), "in use")
+        reconnected_client = connect_client()
+        reconnected_client.pwrite(bytes(4096), 0)
+        reconnected_client.shutdown()
         wait_until(lambda: cluster.run_command("volume", "detach", "disk",
                                                check=False).returncode == 0, "it has no user")
 

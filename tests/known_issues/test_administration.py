@@ -10,11 +10,10 @@ from known_issues.expectations import (
 from known_issues.network_faults import (
     FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
 from known_issues.steps import (
-    OLD_BLOCK, add_relayed_gateway, create_disk, find_manager, get_highest_usage, get_node,
-    restart_manager, run_with_timeout, start_program, wait_until_down)
+    OLD_BLOCK, create_disk, find_manager, get_highest_usage, get_node, restart_manager,
+    run_with_timeout, start_program, wait_until_down)
 from support.api import ApiClient
 from support.cluster import BINARY, MIB, wait_until
-from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 
@@ -123,26 +122,6 @@ def test_rebuilt_nodes_of_a_dead_host_are_removed_after_a_manager_restart(
     time.sleep(8)  # The new leader waits for the reports of all nodes.
 
     expect_success(cluster.run_command("node", "remove", names[0], check=False))
-
-
-@fails_sometimes
-def test_snapshot_deletion_respects_a_reader_on_a_silent_gateway(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, gateways=0)
-    relay = add_relayed_gateway(cluster)
-    create_disk(cluster, MIB, OLD_BLOCK)
-    cluster.run_command("snapshot", "create", "disk@first")
-    reader = NbdClient(cluster, "disk@first")
-    reader.read_range(len(OLD_BLOCK))
-    relay.start_partition()
-    cluster.kill_processes("manager-0")
-    cluster.start_process("manager-0")
-    wait_until(lambda: cluster.get_status()["gateways"][0]["state"] == "down", "it is down")
-    assert reader.read_range(len(OLD_BLOCK)) == OLD_BLOCK
-
-    result = cluster.run_command("snapshot", "delete", "disk@first", check=False)
-    expect_true(result.returncode != 0, "the snapshot is deleted without --force")
 
 
 @fails_sometimes

@@ -6,7 +6,6 @@ import shutil
 import socket
 import ssl
 import struct
-import subprocess
 import time
 from pathlib import Path
 from typing import Callable, Iterator
@@ -15,12 +14,11 @@ import nbd
 import pytest
 
 from known_issues.expectations import (
-    STALL_SECONDS, expect_replies, expect_true, fails_always, fails_sometimes, poll_until)
+    STALL_SECONDS, expect_true, fails_always, fails_sometimes, poll_until)
 from known_issues.steps import NEW_BLOCK, OLD_BLOCK, run_with_timeout
 from support.api_cluster import ApiCluster
-from support.cluster import BINARY, MIB, Cluster, run_steadydisk, wait_until
+from support.cluster import MIB, Cluster, run_steadydisk, wait_until
 from support.metrics import scrape_metrics
-from support.nbd_client import NbdClient
 from support.tls import (
     NBD_OPT_STARTTLS, NBD_OPTION_MAGIC, TlsCluster, receive_exactly, send_nbd_option)
 
@@ -123,24 +121,6 @@ def test_metrics_have_the_expiry_of_a_worker_certificate(secure: TlsCluster) -> 
                 f"the first expiry is in {(get_first_expiry() - time.time()) / 86400:.0f} days")
 
 
-@fails_always
-def test_reload_refuses_a_successor_that_no_node_accepts(secure: TlsCluster) -> None:
-    cluster = secure.cluster
-    cluster.create_attached_volume("disk", MIB)
-    client = NbdClient(cluster, "disk")
-    client.write_range(OLD_BLOCK)
-    (path := cluster.directory / "changed.toml").write_text(re.sub(
-        r"(?m)^tls_directory = .*$", "", (cluster.directory / "config/gateway-0.toml").read_text()))
-    successor = secure.stack.enter_context(
-        subprocess.Popen([BINARY, "gateway", "--config", path, "--take-over"]))
-    secure.stack.callback(successor.kill)
-    wait_until(lambda: successor.poll() is not None or not cluster.get_pids()["gateway-0"],
-               "one of the two processes has exited")
-
-    with expect_replies():
-        client.write_range(NEW_BLOCK, 0, STALL_SECONDS)
-
-
 @fails_sometimes
 def test_nbd_listener_answers_close_notify_after_a_disconnect(secure: TlsCluster) -> None:
     credential = export_over_tcp(secure)
@@ -158,39 +138,3 @@ def test_nbd_listener_answers_close_notify_after_a_disconnect(secure: TlsCluster
                 session.unwrap()
             except OSError as error:
                 expect_true(False, f"the listener has sent no close_notify: {error!r}")
-
-
-@fails_sometimes
-def test_idle_tcp_client_stays_a_user_after_another_has_connected(secure: TlsCluster) -> None:
-    cluster = secure.cluster
-    secure.addresses["nbd"] = (secure.host, 10809)
-    command = [BINARY, "gateway", "--name", "tcp", "--managers", secure.manager_address,
-               "--data-directory", cluster.directory / "tcp", f"--nbd-listen={secure.host}:10809",
-               "--tls-directory", secure.issue_credential("gateway", "tcp")]
-
-    def wait_for_gateway(state: str) -> None:
-        wait_until(lambda: any((entry["name"], entry["state"]) == ("tcp", state)
-                               for entry in cluster.get_status()["gateways"]), f"tcp is {state}")
-
-    def start_gateway() -> subprocess.Popen[bytes]:
-        process = secure.stack.enter_context(subprocess.Popen(command))
-        secure.stack.callback(process.kill)
-        wait_for_gateway("up")
-        return process
-    gateway = start_gateway()
-    cluster.create_attached_volume("db", MIB, "tcp")
-    export = cluster.query_json("volume", "show", "db")["nbd_export"]
-    credential = secure.issue_credential("nbd-client", "db")
-    idle_handle = connect_over_tcp(secure, credential, export)
-    idle_handle.pwrite(OLD_BLOCK, 0)
-    time.sleep(1)  # The gateway stores its record of the client.
-    gateway.kill()
-    wait_for_gateway("down")
-    start_gateway()
-    other_handle = connect_over_tcp(secure, credential, export)
-    other_handle.pread(len(OLD_BLOCK), 0)
-    other_handle.shutdown()
-    time.sleep(1)
-
-    result = cluster.run_command("volume", "detach", "db", check=False)
-    expect_true(result.returncode != 0, "the volume is detached without --force")

@@ -4,8 +4,6 @@ import os
 import re
 import select
 import signal
-import socket
-import struct
 import time
 from pathlib import Path
 from typing import Callable
@@ -16,41 +14,18 @@ from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_always, fails_sometimes, poll_until)
 from known_issues.network_faults import (
     FROM_MARKED_DAEMON, LIMIT_RATE, NODE_PORTS, create_slow_link, mark_daemons, set_packet_rules)
-from known_issues.steps import (
-    BLOCK_BYTES, OLD_BLOCK, add_relayed_gateway, attach_volume, create_disk,
-    create_volumes, get_first_group, start_program, start_relayed_command)
-from support.cluster import (
-    MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, connect_new_client, wait_until)
+from known_issues.steps import OLD_BLOCK, create_disk, create_volumes, start_relayed_command
+from support.cluster import MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.relay import Relay
-from support.tls import NBD_OPTION_MAGIC
 
-NBD_OPT_INFO = 6
 PF_MEMALLOC_NOIO = 0x80000  # The task flag that PR_SET_IO_FLUSHER sets.
 
 
 def get_resident_kib(cluster: ProcessCluster) -> int:
     status = Path(f"/proc/{cluster.processes['gateway-0'].pid}/status").read_text()
     return int(re.findall(r"VmRSS:\s+(\d+)", status)[0])
-
-
-@fails_always
-def test_diff_has_a_block_that_was_written_and_then_trimmed(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    client = create_disk(cluster, 4 * MIB)
-    cluster.run_command("snapshot", "create", "disk@full")
-    client.write_range(OLD_BLOCK, MIB)
-    cluster.run_command("snapshot", "create", "disk@monday")
-    client.handle.trim(BLOCK_BYTES, MIB)
-    cluster.run_command("snapshot", "create", "disk@tuesday")
-
-    def get_diff(snapshot: str) -> str:
-        return str(cluster.run_command("snapshot", "diff", snapshot, "--from", "full").stdout)
-    assert str(MIB) in get_diff("disk@monday")
-    expect_true(str(MIB) in get_diff("disk@tuesday"), f"the diff omits offset={MIB}")
 
 
 @fails_sometimes
@@ -82,23 +57,6 @@ def test_resent_abort_does_not_make_a_later_fence_fail(process_cluster: ProcessC
 
 
 @fails_sometimes
-def test_new_gateway_admits_plain_names_after_an_etcd_pause(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, gateways=0)
-    for index, pause_seconds in enumerate((2, 1.7, 2, 2.2, 2, 1.8)):
-        cluster.signal_process("etcd-0", signal.SIGSTOP)
-        gateway = cluster.add_gateway()
-        time.sleep(pause_seconds)
-        cluster.signal_process("etcd-0", signal.SIGCONT)
-        cluster.wait_until_joined()
-        cluster.create_attached_volume(f"disk-{index}", MIB, gateway)
-
-        with expect_replies():
-            connect_new_client(cluster.get_nbd_socket(gateway), f"disk-{index}").shutdown()
-
-
-@fails_sometimes
 def test_reads_share_a_slow_gateway_link(isolated_cluster: ProcessCluster) -> None:
     cluster = isolated_cluster
     create_slow_link("100mbit")
@@ -124,39 +82,6 @@ def test_reads_share_a_slow_gateway_link(isolated_cluster: ProcessCluster) -> No
     expect_true(read_count >= 46, f"{read_count=} in 20 s, of 230 that the link can carry")
 
 
-def repeat_info_queries(socket_path: str, export: bytes, duration_seconds: float) -> None:
-    payload = struct.pack(">I", len(export)) + export + b"\0\0"
-    query = struct.pack(">QII", NBD_OPTION_MAGIC, NBD_OPT_INFO, len(payload)) + payload
-    acknowledgement = struct.pack(">III", NBD_OPT_INFO, 1, 0)
-    deadline = time.monotonic() + duration_seconds
-    with socket.socket(socket.AF_UNIX) as connection:
-        connection.settimeout(TIMEOUT_SECONDS)
-        connection.connect(socket_path)
-        connection.sendall(struct.pack(">I", 3))
-        while time.monotonic() < deadline:
-            connection.sendall(query * 500)
-            replies = b""
-            while replies.count(acknowledgement) < 500:
-                if not (data := connection.recv(MIB)):
-                    return  # The server may limit the options of a handshake.
-                replies += data
-
-
-@fails_sometimes
-def test_finished_snapshot_queries_do_not_delay_another_volume(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, capacity_bytes=512 * MIB)
-    for name in create_volumes(cluster, 2, 1 << 40):
-        attach_volume(cluster, name)
-    cluster.run_command("snapshot", "create", "--all", "first")
-    repeat_info_queries(cluster.get_nbd_socket(), b"disk-0@first", 8)
-    client = NbdClient(cluster, "disk-1@first")
-
-    with expect_replies():
-        client.read_range(BLOCK_BYTES, 0, 10)
-
-
 @fails_always
 def test_reload_keeps_a_reader_that_waits_for_its_limit(
         make_cluster: Callable[[], Cluster]) -> None:
@@ -177,21 +102,6 @@ def test_reload_keeps_a_reader_that_waits_for_its_limit(
 
 
 @fails_always
-def test_reload_refuses_a_removed_vhost_user_directory(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, gateways=0)
-    name = cluster.add_gateway(vhost_user_directory=cluster.directory / "sockets")
-    cluster.wait_until_joined()
-    cluster.create_attached_volume("disk", MIB)
-    del cluster.settings[name]["vhost_user_directory"]
-    successor = start_program(cluster, *cluster.prepare_command(name), "--take-over")
-    wait_until(lambda: successor.poll() is not None or not cluster.is_running(name),
-               "one of the two processes has exited")
-
-    expect_true(cluster.is_running(name), "the successor has taken over")
-
-
-@fails_always
 def test_gateway_is_an_io_flusher(process_cluster: ProcessCluster) -> None:
     """Otherwise its allocations can wait for writeback to a kernel NBD device that it serves."""
     cluster = process_cluster
@@ -206,24 +116,6 @@ def test_gateway_unit_is_ordered_before_kubelet() -> None:
     unit = (REPOSITORY / "packaging/systemd/steadydisk-gateway.service.in").read_text()
 
     expect_true(re.search(r"^Before=.*kubelet", unit, re.M), "no Before= names kubelet")
-
-
-@fails_sometimes
-def test_destination_finds_a_moved_group_without_a_manager(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=6, manager_settings={"rebalance_delay": "1s"})
-    relay = add_relayed_gateway(cluster)
-    create_disk(cluster, 4 * MIB, OLD_BLOCK)
-    cluster.run_command("volume", "migrate", "disk", "--to", "gateway-1")
-    client = NbdClient(cluster, "disk", "gateway-1")
-    client.read_range(BLOCK_BYTES)
-    relay.start_partition()
-    old_nodes = get_first_group(cluster)["nodes"]
-    cluster.run_command("node", "drain", *old_nodes)
-    cluster.kill_processes(*old_nodes)
-
-    with expect_replies():
-        assert client.read_range(BLOCK_BYTES, 0, STALL_SECONDS) == OLD_BLOCK
 
 
 @fails_sometimes

@@ -66,52 +66,6 @@ def finish_migration(source: Guest, destination: Guest) -> None:
 
 
 @fails_sometimes
-def test_alarm_of_a_stalled_guest_survives_a_memory_hot_plug(
-        cluster: Cluster, start_guest: StartGuest) -> None:
-    guest = start_guest()
-
-    def is_connected() -> bool:
-        return not get_chardev_name(guest).startswith("disconnected")
-
-    def restart_gateway() -> None:
-        cluster.kill_processes("gateway-0")
-        poll_until(lambda: not is_connected(), 3)
-        cluster.start_process("gateway-0")
-        wait_until(is_connected, "QEMU has reconnected")
-        time.sleep(0.5)
-    guest.execute_monitor_command("stop")
-    restart_gateway()
-    guest.execute_monitor_command("cont")
-    try_write(guest)
-    restart_gateway()  # QEMU 7.2 now reconnects without a handshake.
-    if try_write(guest, 3) or not poll_until(lambda: has_cause(cluster, "handshake")):
-        return
-    guest.execute_monitor_command("object-add", {
-        "qom-type": "memory-backend-memfd", "id": "extra", "size": 128 * MIB, "share": True})
-    guest.execute_monitor_command("device_add", {"driver": "pc-dimm", "memdev": "extra"})
-
-    expect_true(try_write(guest, 8) or has_cause(cluster, "handshake"),
-                "the disk is stalled, and the alarm has ended")
-
-
-@fails_sometimes
-def test_migrated_guest_is_served_after_an_early_finish_and_a_reload(
-        cluster: Cluster, start_guest: StartGuest) -> None:
-    source = start_guest()
-    try_write(source)
-    destination = start_guest(is_incoming=True)
-    source.execute_monitor_command("migrate-set-parameters", {"max-bandwidth": 1 << 18})
-    source.execute_monitor_command("migrate", {"uri": destination.migration_uri})
-    wait_until(lambda: source.get_migration_status() == "active", "QEMU copies the memory")
-    cluster.run_command("volume", "migrate", "disk", "--finish")
-    time.sleep(1)
-    cluster.reload_gateway()
-    finish_migration(source, destination)
-
-    expect_true(try_write(destination), f"causes={cluster.get_status()['causes']}")
-
-
-@fails_sometimes
 def test_guest_survives_the_death_of_its_gateway_during_a_reconnection(
         cluster: Cluster, start_guest: StartGuest) -> None:
     guest = start_guest()

@@ -11,8 +11,8 @@ from known_issues.expectations import (
 from known_issues.network_faults import (
     FROM_MARKED_DAEMON, LIMIT_RATE, NODE_PORTS, create_slow_link, mark_daemons, set_packet_rules)
 from known_issues.steps import (
-    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, attach_volume, create_disk, create_volumes,
-    find_manager, find_primary, get_node, wait_until_down)
+    EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, attach_volume, create_disk, create_volumes, find_manager,
+    find_primary, get_node, wait_until_down)
 from support.cluster import MIB, REPOSITORY, run_program, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
@@ -117,22 +117,6 @@ def test_status_reports_a_node_that_cannot_open_connections(
     time.sleep(STALL_SECONDS)
 
     expect_true(not is_ok(cluster), "health is ok, although node-0 reaches no other node")
-
-
-@fails_sometimes
-def test_status_reports_a_stalled_read_at_the_destination_of_a_migration(
-        isolated_cluster: ProcessCluster) -> None:
-    cluster = isolated_cluster
-    mark_daemons(cluster, "gateway-1")
-    cluster.start_cluster(nodes=3, gateways=2)
-    create_disk(cluster, MIB, OLD_BLOCK)
-    cluster.run_command("volume", "migrate", "disk", "--to", "gateway-1")
-    client = NbdClient(cluster, "disk", "gateway-1")
-    client.read_range(BLOCK_BYTES)
-    set_packet_rules(f"{FROM_MARKED_DAEMON} tcp dport {NODE_PORTS} drop")
-    assert not client.poll_reply(client.handle.aio_pread(bytearray(BLOCK_BYTES), 0), 10)
-
-    expect_true(not is_ok(cluster), "health is ok, although a read has waited for 10 s")
 
 
 @fails_sometimes

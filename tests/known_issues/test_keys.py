@@ -43,22 +43,6 @@ def expect_saved_block(cluster: ProcessCluster, export: str, gateway: str = "gat
         assert client.read_range(BLOCK_BYTES, 0, STALL_SECONDS) == OLD_BLOCK
 
 
-@fails_sometimes
-def test_volume_without_its_key_does_not_stop_its_consistency_group(
-        cluster: ProcessCluster, vault: Vault) -> None:
-    data, log = create_volumes(cluster, 2, MIB, "--consistency-group", "db")
-    cluster.run_command("volume", "attach", data, "--gateway", "gateway-0")
-    cluster.write_export(data, OLD_BLOCK)
-    restart_manager(cluster, request_timeout="5s")
-    vault.post_request("sys/seal")
-    assert cluster.run_command("volume", "attach", log, "--gateway", "gateway-0",
-                               check=False).returncode == 1
-    cluster.kill_processes("gateway-0")
-    cluster.start_process("gateway-0")
-
-    expect_saved_block(cluster, data)
-
-
 @fails_always
 def test_gateway_restarts_in_a_new_ipc_namespace_without_a_manager(cluster: ProcessCluster) -> None:
     cluster.command_prefixes["gateway-0"] = ["unshare", "--ipc"]

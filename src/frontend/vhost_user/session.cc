@@ -147,11 +147,14 @@ void Session::read_messages() {
 }
 
 Result<> Session::process_message(Message& message) {
-  silence_timer_.cancel();
-  if (std::exchange(is_silent_, false)) {
-    update_alarm();
-  }
   const MessageType type = message.header.type;
+  // Without a handshake, QEMU still sends other messages, such as a changed memory table.
+  if (type == kGetFeatures || type == kSetOwner || type == kSetRingKick) {
+    silence_timer_.cancel();
+    if (std::exchange(is_silent_, false)) {
+      update_alarm();
+    }
+  }
   return handle_message(message).map_error([type](const Error& error) {
     return Error{error.code,
                  fmt::format("message_type={}: {}", static_cast<uint32_t>(type), error.message)};

@@ -84,7 +84,12 @@ void Session::export_connection(VhostUserConnection& state, reload::DescriptorLi
   }
   for (auto& [index, queue] : queues_) {
     state.add_started_queue_indexes(index);
-    settings_.finish_stop(index, queue.close_ring().available_index);
+    const BlockQueue::ClosedRing ring = queue.close_ring();
+    settings_.finish_stop(index, ring.available_index);
+    // Without a lease the successor starts no queue, but must still clear the flag at the stop.
+    if (!state.has_lease() && !ring.logging_flags.empty() && !flagged_rings_.contains(index)) {
+      state.add_flagged_queue_indexes(index);
+    }
   }
   for (const auto& [index, ring] : flagged_rings_) {
     state.add_flagged_queue_indexes(index);

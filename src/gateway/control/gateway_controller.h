@@ -60,6 +60,7 @@ class GatewayController final : public reload::Core {
   }
   bool are_groups_loaded() const override { return exports_.are_groups_loaded(); }
   bool poll_nodes_connected() override { return nodes_.poll_nodes_connected(); }
+  bool poll_any_node_reached() override { return nodes_.poll_any_node_reached(); }
   void import_volumes(const reload::Transfer& transfer,
                       absl::FunctionRef<void()> import_connections) override {
     exports_.import_volumes(transfer, import_connections);

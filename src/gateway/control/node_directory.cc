@@ -77,6 +77,16 @@ bool GatewayNodeDirectory::poll_nodes_connected() {
   });
 }
 
+bool GatewayNodeDirectory::poll_any_node_reached() {
+  if (addresses_.empty() || context_.pool.has_received_message()) {
+    return true;
+  }
+  for (const auto& [node_id, address] : addresses_) {
+    context_.pool.poll_health(node_id);  // It also connects to the nodes that no volume uses.
+  }
+  return false;
+}
+
 void GatewayNodeDirectory::search_for_awaited_groups(bool has_manager) {
   const Runtime& runtime = context_.pool.get_runtime();
   const Instant threshold = runtime.loop.get_time() - kGroupSearchDelay;

@@ -40,6 +40,7 @@ class GatewayNodeDirectory {
 
   // True once each node that was in use at the first call has answered since, or is suspect.
   bool poll_nodes_connected();
+  bool poll_any_node_reached();
 
   // Call periodically.
   void search_for_awaited_groups(bool has_manager);

@@ -270,6 +270,11 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
       request.defer_completion(session_->context_.pool.get_runtime().loop);
       return;
     }
+    if (request.is_write() && !std::exchange(has_mutated_, true)) {
+      for (const auto& user : user_entries_) {
+        users_.record_first_mutation(*user);
+      }
+    }
     size = clip_query_size(request, offset, size);
     const Instant now = session_->context_.pool.get_time();
     request.is_background = options.is_background && !request.is_write();
@@ -293,6 +298,7 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   bool has_plain_name_;
   std::vector<PlainNameTable::UsagePointer> plain_name_usages_;
   bool has_ended_cleanly_ = false;
+  bool has_mutated_ = false;
   NameChecker name_checker_{session_->context_, *session_->assignment_, session_->requests_};
   std::list<Lease*>::iterator lease_;
   Callback<> on_resize_;

@@ -375,7 +375,7 @@ void ExportTable::use_grant_if_ready(Entry& entry, uint64_t min_restart_count) {
   const proto::VolumeAssignment& header = entry.get_header();
   const auto saved = saved_grants_.numbers.find(header.volume_id());
   const auto namesake = saved_grants_.volume_ids.find(header.name());
-  if (!entry.is_owned || !session.get_groups().is_complete() ||
+  if (!entry.is_owned || !session.get_groups().has_all_clients() ||
       (saved != saved_grants_.numbers.end() && saved->second < grant.number) ||
       (namesake != saved_grants_.volume_ids.end() && namesake->second != header.volume_id())) {
     return;
@@ -509,6 +509,12 @@ void ExportTable::describe_attachments(proto::GatewayHeartbeat& heartbeat) const
       unready_ids.insert(volume_id);
     }
   }
+  keys_.request_missing_keys(heartbeat);
+  for (const uint64_t volume_id : heartbeat.missing_key_volume_ids()) {
+    if (entries_.at(volume_id).session) {
+      unready_ids.insert(volume_id);
+    }
+  }
   heartbeat.mutable_fencing_volume_ids()->Add(unready_ids.begin(), unready_ids.end());
   for (const uint64_t volume_id : promoted_volume_ids_) {
     proto::VolumeGrant& promotion = *heartbeat.add_promotions();
@@ -525,7 +531,6 @@ void ExportTable::describe_attachments(proto::GatewayHeartbeat& heartbeat) const
     handover.set_volume_id(volume_id);
     handover.set_grant(entries_.at(volume_id).handover_grant);
   }
-  keys_.request_missing_keys(heartbeat);
   plain_names_.report_clean_marks(heartbeat);
   const GatewayContext::OpenSnapshots snapshots = list_open_snapshots();
   for (auto open = snapshots.begin(); open != snapshots.end();
@@ -553,6 +558,11 @@ proto::GatewayHeartbeat ExportTable::detect_faults() {
       fault.set_reason(found->reason);
       fault.set_cause(found->cause);
     }
+    for (const auto& [epoch, reference] : entry.snapshot_sessions) {
+      if (const std::shared_ptr<VolumeSession> session = reference.lock()) {
+        session->add_stall_alarm(report);
+      }
+    }
   }
   keys_.add_alarms(report);
   clients_.add_alarms(report);
@@ -564,7 +574,8 @@ IntervalSet ExportTable::list_awaited_group_ids(Instant threshold) const {
   for (const auto& element : entries_) {
     const Assignment& assignment = *element.second.assignment;
     element.second.visit_sessions([&](const VolumeSession& session) {
-      if (const auto wait = session.find_oldest_wait(); wait && wait->start_time <= threshold) {
+      if (const auto wait = session.find_oldest_wait(/*includes_background=*/true);
+          wait && wait->start_time <= threshold) {
         group_ids.insert(assignment.groups.get_id_range());
         if (assignment.origin_groups) {
           group_ids.insert(assignment.origin_groups->get_id_range());

@@ -19,9 +19,10 @@ std::shared_ptr<const proto::ExportUser> ExportUsers::add_connection(const Expor
   user->set_snapshot_epoch(use.snapshot_epoch);
   user->set_process_id(client.process_id);
   user->set_is_remote(!client.host.empty());
+  user->set_host(client.host);
   const auto is_same_user = [&](const proto::ExportUser& awaited) {
     return awaited.token() == use.token && awaited.process_id() == client.process_id &&
-           awaited.is_remote() == user->is_remote();
+           !awaited.is_remote() && !user->is_remote();
   };
   if (!is_adopting_) {
     // The exit of an unknown local process is invisible, so any client counts as its reconnection.
@@ -38,6 +39,17 @@ std::shared_ptr<const proto::ExportUser> ExportUsers::add_connection(const Expor
             connected_users_.erase(user);
             on_change();
           }};
+}
+
+void ExportUsers::record_first_mutation(const proto::ExportUser& user) {
+  const auto replaced = std::ranges::find_if(awaited_users_, [&](const proto::ExportUser& awaited) {
+    return awaited.token() == user.token() && awaited.is_remote() && user.is_remote() &&
+           (awaited.host().empty() || awaited.host() == user.host());
+  });
+  if (replaced != awaited_users_.end()) {
+    awaited_users_.erase(replaced);
+    on_change();
+  }
 }
 
 void ExportUsers::adopt_connections(absl::FunctionRef<void()> import_connections) {

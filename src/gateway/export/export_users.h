@@ -26,6 +26,9 @@ class ExportUsers {
   // The connection is listed until the result is destroyed.
   std::shared_ptr<const proto::ExportUser> add_connection(const ExportUse& use,
                                                           const ClientAddress& client);
+  // A TCP connection has no identity, and any tool may open and read an export. So it replaces one
+  // awaited user of its host only once it mutates. `user` is a result of add_connection().
+  void record_first_mutation(const proto::ExportUser& user);
   // `import_connections` adds a predecessor's connections. Each stands only for its own user.
   void adopt_connections(absl::FunctionRef<void()> import_connections);
   void add_awaited_user(const proto::ExportUser& user, Instant now);

@@ -39,8 +39,16 @@ TEST_F(ExportUsersTest, LocalClientIsNoReconnectionOfARemoteUser) {
   users.load_state(state, /*is_present_boot=*/true, Instant());
   users.add_connection(use, local_client);
   EXPECT_THAT(users.get_awaited_users(), match_only_remote_user());
-  users.add_connection(use, remote_client);
+  users.record_first_mutation(*users.add_connection(use, remote_client));
   EXPECT_THAT(users.get_awaited_users(), IsEmpty());
+}
+
+TEST_F(ExportUsersTest, RemoteUserOutlastsAReaderAndAWriterOfAnotherHost) {
+  users.load_state(state, /*is_present_boot=*/false, Instant());
+  users.add_connection(use, remote_client);
+  users.record_first_mutation(*users.add_connection(use, {.host = "192.0.2.2"}));
+  users.record_first_mutation(*users.add_connection(use, local_client));
+  EXPECT_THAT(users.get_awaited_users(), match_only_remote_user());
 }
 
 TEST_F(ExportUsersTest, AdoptedConnectionStandsForOneUserOfItsProcess) {

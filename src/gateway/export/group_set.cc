@@ -8,6 +8,7 @@ namespace steadydisk {
 // A client without operations does not use its owner.
 GroupSet::~GroupSet() {
   cancel_operations();
+  context_.steps.cancel_steps(this);
   context_.steps.destroy_elements(std::move(clients_), [](const auto& /*client*/) {});
 }
 
@@ -20,11 +21,12 @@ void GroupSet::update_clients() {
   }
   group_count_ =
       std::max<size_t>(group_count_, get_layout(header).get_group_count(header.size_bytes()));
-  step_lifetime_.reset();
+  context_.steps.cancel_steps(this);
   update_next_clients();
 }
 
 void GroupSet::update_next_clients() {
+  const bool had_all_clients = has_all_clients();
   const bool was_complete = is_complete();
   if (is_key_missing_ && assignment_.cipher) {
     for (const auto& client : clients_) {
@@ -43,10 +45,10 @@ void GroupSet::update_next_clients() {
     update_client(updated_count_);
   }
   if (updated_count_ < group_count_) {
-    context_.steps.add_step(step_lifetime_.bind([this] { update_next_clients(); }));
+    context_.steps.add_step([this] { update_next_clients(); }, this);
   }
-  if (!was_complete && is_complete()) {
-    on_complete_();
+  if ((!had_all_clients && has_all_clients()) || (!was_complete && is_complete())) {
+    on_progress_();
   }
 }
 

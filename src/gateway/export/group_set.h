@@ -13,19 +13,21 @@ class GroupSet {
  public:
   using Clients = std::vector<std::unique_ptr<GroupClient>>;
 
-  // `on_complete` reports that is_complete() has become true, possibly inside a call of this class.
+  // `on_progress` reports that has_all_clients() or is_complete() has become true, possibly inside
+  // a call of this class.
   GroupSet(GatewayContext& context, const Assignment& assignment, GroupClient::Owner& owner,
-           Callback<> on_complete)
+           Callback<> on_progress)
       : context_(context),
         assignment_(assignment),
         owner_(owner),
-        on_complete_(std::move(on_complete)) {}
+        on_progress_(std::move(on_progress)) {}
   ~GroupSet();
 
   // By group index.
   const Clients& get_clients() const { return clients_; }
-  // True if every group of the assignment has a client, with the volume's key if it needs one.
-  bool is_complete() const { return clients_.size() >= group_count_ && !is_key_missing_; }
+  bool has_all_clients() const { return clients_.size() >= group_count_; }
+  bool is_key_missing() const { return is_key_missing_; }
+  bool is_complete() const { return has_all_clients() && !is_key_missing_; }
 
   // Call these when the assignment's header or cipher, or its placement at `index`, has changed.
   void update_clients();
@@ -43,13 +45,12 @@ class GroupSet {
   VolumeLayout cipher_layout_ =
       context_.transfers_ciphertext ? VolumeLayout{} : get_layout(assignment_.header);
   GroupClient::Owner& owner_;
-  Callback<> on_complete_;
+  Callback<> on_progress_;
   SnapshotEpoch origin_snapshot_epoch_ = 0;
   size_t group_count_ = 0;
   bool is_key_missing_ = false;
   size_t updated_count_ = 0;  // The clients below this index reflect the header.
   Clients clients_;
-  Lifetime step_lifetime_;
 };
 
 }  // namespace steadydisk

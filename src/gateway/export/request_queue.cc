@@ -84,7 +84,7 @@ void RequestQueue::set_limits(uint64_t iops, uint64_t bytes_per_second) {
 void RequestQueue::admit_requests() {
   while (!unadmitted_requests_.empty() && !needs_promotion()) {
     const auto request = unadmitted_requests_.front();
-    if (standby_ && request->barrier_round + (standby_->pending_barrier_count > 0 ? 1 : 0) >
+    if (standby_ && request->barrier_round + (standby_->pending_group_indexes.empty() ? 0 : 1) >
                         standby_->barrier_round) {
       start_barrier_round();
       return;
@@ -119,7 +119,7 @@ void RequestQueue::end_standby() {
 }
 
 void RequestQueue::start_barrier_round() {
-  if (!is_serving_ || standby_->pending_barrier_count > 0) {
+  if (!is_serving_ || !standby_->pending_group_indexes.empty()) {
     return;
   }
   count_rare_path<"gateway.standby_read">();
@@ -133,19 +133,22 @@ void RequestQueue::start_barrier_round() {
     }
   }
   ++standby_->barrier_round;
-  standby_->pending_barrier_count = group_indexes.size();
+  standby_->barrier_start_time = context_.pool.get_time();
+  standby_->pending_group_indexes = group_indexes;
   for (const uint32_t index : group_indexes) {
     // Only a later grant refuses these reads.
     groups_[index]->get_stream().set_attachment({standby_->grant, UINT64_MAX});
-    groups_[index]->commit_barrier(standby_->lifetime.bind([this](AttachmentEpoch attachment) {
-      if (attachment.grant == standby_->grant) {
-        // An earlier process of this gateway may have writes in flight, which only a fence ends.
-        count_rare_path<"gateway.standby_found_own_grant">();
-        request_promotion();
-      }
-      --standby_->pending_barrier_count;
-      admit_requests();
-    }));
+    groups_[index]->commit_barrier(
+        standby_->lifetime.bind([this, index](AttachmentEpoch attachment) {
+          if (attachment.grant == standby_->grant) {
+            // An earlier process of this gateway may have writes in flight, which only a fence
+            // ends.
+            count_rare_path<"gateway.standby_found_own_grant">();
+            request_promotion();
+          }
+          standby_->pending_group_indexes.erase(index);
+          admit_requests();
+        }));
   }
 }
 
@@ -608,10 +611,13 @@ void RequestQueue::fail_requests(const Error& error) {
   requests_.clear();
 }
 
-std::optional<RequestQueue::Wait> RequestQueue::find_oldest_piece() const {
+std::optional<RequestQueue::Wait> RequestQueue::find_oldest_wait(bool includes_background) const {
   std::optional<Wait> oldest;
+  if (standby_ && !standby_->pending_group_indexes.empty() && !unadmitted_requests_.empty()) {
+    oldest = Wait{standby_->barrier_start_time, *standby_->pending_group_indexes.begin()};
+  }
   for (const Request& request : requests_) {
-    if (!request.is_background && !request.pieces.empty() &&
+    if ((includes_background || !request.is_background) && !request.pieces.empty() &&
         (!oldest || request.pieces.front().start_time < oldest->start_time)) {
       const Piece& piece = request.pieces.front();
       oldest = Wait{piece.start_time, piece.range.group_index};

@@ -5,6 +5,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -23,7 +24,7 @@ namespace steadydisk {
 // Overlapping writes take effect in the order of their submission.
 class RequestQueue {
  public:
-  // Of a piece or a fence.
+  // Of a piece, a barrier or a fence.
   struct Wait {
     Instant start_time;
     size_t group_index = 0;
@@ -64,8 +65,8 @@ class RequestQueue {
   // Whether a change query without a base can list the data. That of a clone waits for its copy.
   bool can_query_holes() const;
 
-  // These two show whether the volume is available. The first omits background reads.
-  std::optional<Wait> find_oldest_piece() const;
+  // These two show whether the volume is available. Background reads wait on purpose.
+  std::optional<Wait> find_oldest_wait(bool includes_background) const;
   const std::optional<FailedRequest>& get_last_failed_request() const { return last_failed_; }
 
  private:
@@ -125,7 +126,8 @@ class RequestQueue {
     uint64_t grant = 0;
     Callback<> on_promotion_needed;  // Null once it has run.
     uint64_t barrier_round = 0;      // The last that was started.
-    size_t pending_barrier_count = 0;
+    Instant barrier_start_time;
+    std::set<uint32_t> pending_group_indexes;  // Of that round.
     Lifetime lifetime;
   };
 

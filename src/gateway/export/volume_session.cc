@@ -20,12 +20,7 @@ VolumeSession::VolumeSession(GatewayContext& context, std::shared_ptr<const Assi
       name_(assignment_->header.name() + (snapshot != nullptr ? "@" + snapshot->name() : "")),
       size_(snapshot != nullptr ? snapshot->size_bytes() : assignment_->header.size_bytes()),
       on_change_(std::move(on_change)),
-      groups_(context, *assignment_, *this,
-              [this] {
-                if (!has_ended()) {
-                  is_snapshot() ? start_queue() : on_change_();
-                }
-              }),
+      groups_(context, *assignment_, *this, [this] { handle_group_progress(); }),
       requests_(context, groups_.get_clients(), get_layout(assignment_->header), name_,
                 snapshot_epoch_, [this](const Error& error) { end_session(error); }) {
   if (!is_snapshot() && attachment_.emplace(assignment_->header).is_standby()) {
@@ -118,7 +113,23 @@ void VolumeSession::start_serving() {
   start_queue();
 }
 
+void VolumeSession::handle_group_progress() {
+  if (has_ended()) {
+    return;
+  }
+  if (!requests_.is_serving() &&
+      (is_snapshot() || attachment_->get_state() == Attachment::State::kServing ||
+       attachment_->get_state() == Attachment::State::kStandby)) {
+    start_queue();
+  }
+  on_change_();
+}
+
+// Only the requests wait for the key. A fence must not, because its consistency group waits for it.
 void VolumeSession::start_queue() {
+  if (groups_.is_key_missing()) {
+    return;
+  }
   pause_time_ = Instant::max();
   requests_.start_serving();
 }
@@ -161,7 +172,7 @@ void VolumeSession::end_session(const Error& error) {
 }
 
 std::optional<SnapshotEpoch> VolumeSession::poll_highest_epoch() {
-  if (groups_.is_complete() && !std::exchange(are_epochs_queried_, true)) {
+  if (groups_.has_all_clients() && !std::exchange(are_epochs_queried_, true)) {
     query_epochs(0, 0);
   }
   return highest_epoch_;
@@ -188,9 +199,19 @@ GroupId VolumeSession::get_group_id(size_t index) const {
   return groups_.get_clients()[index]->get_stream().get_group_id();
 }
 
-std::optional<VolumeSession::Wait> VolumeSession::find_oldest_wait() const {
+std::optional<VolumeSession::Wait> VolumeSession::find_oldest_wait(bool includes_background) const {
   return fence_round_ ? Wait{pause_time_, fence_round_->get_awaited_index()}
-                      : requests_.find_oldest_piece();
+                      : requests_.find_oldest_wait(includes_background);
+}
+
+void VolumeSession::add_stall_alarm(proto::GatewayHeartbeat& report) const {
+  const Instant now = context_.pool.get_time();
+  if (const std::optional<Wait> wait = find_oldest_wait();
+      wait && wait->start_time <= now - kUnavailabilityDelay) {
+    add_alarm(report, proto::Alarm::CLIENT_STALLED, assignment_->header.volume_id(),
+              fmt::format("a client of snapshot {} is stalled: a read waits for group {}", name_,
+                          get_group_id(wait->group_index)));
+  }
 }
 
 std::optional<ExportFault> VolumeSession::detect_fault(proto::GatewayHeartbeat& report) {

@@ -81,15 +81,18 @@ class VolumeSession final : public GroupClient::Owner {
   void import_state(const proto::reload::Volume& state);
 
   using Wait = RequestQueue::Wait;
-  std::optional<Wait> find_oldest_wait() const;
+  std::optional<Wait> find_oldest_wait(bool includes_background = false) const;
   // For the volume itself. It also adds the export's alarm to `report`.
   std::optional<ExportFault> detect_fault(proto::GatewayHeartbeat& report);
+  // For a snapshot, whose stall leaves its volume available.
+  void add_stall_alarm(proto::GatewayHeartbeat& report) const;
 
  private:
   friend class ExportHandle;
 
   bool is_snapshot() const { return snapshot_epoch_ != 0; }
   GroupId get_group_id(size_t index) const;
+  void handle_group_progress();
   void start_queue();
   void start_fence_round(uint64_t min_restart_count);
   void cancel_group_operations();

@@ -14,9 +14,13 @@ class StepQueue {
  public:
   explicit StepQueue(EventLoop& loop) : timer_(loop) {}
 
-  void add_step(Callback<> step) {
-    steps_.push_back(std::move(step));
+  void add_step(Callback<> step, const void* owner = nullptr) {
+    steps_.push_back({std::move(step), owner});
     schedule_step();
+  }
+  // An owner has at most one step, so the queue's length is bounded by the live owners.
+  void cancel_steps(const void* owner) {
+    std::erase_if(steps_, [owner](const Step& step) { return step.owner == owner; });
   }
   // Calls `visit` before it destroys an element. The first step runs inside this call.
   void destroy_elements(auto elements, auto visit) {
@@ -32,19 +36,28 @@ class StepQueue {
   }
 
  private:
+  struct Step {
+    Callback<> run;
+    const void* owner;
+  };
+
   static constexpr Duration kStepInterval = 200us;
 
   void schedule_step() {
     if (!steps_.empty() && !timer_.is_pending()) {
       timer_.start(kStepInterval, [this] {
-        steps_.front()();
+        if (steps_.empty()) {
+          return;
+        }
+        Step step = std::move(steps_.front());
         steps_.pop_front();
+        step.run();
         schedule_step();
       });
     }
   }
 
-  std::deque<Callback<>> steps_;
+  std::deque<Step> steps_;
   Timer timer_;
 };
 

@@ -251,6 +251,9 @@ void FailureDetector::detect_silence() {
     }
   }
   for (auto& [name, gateway] : context_.state.get_gateways()) {
+    if (!gateway.is_down || gateway.presence.connection_id != 0) {
+      gateway.first_unsent_id = context_.state.get_next_id();
+    }
     if (now - gateway.presence.last_message_time >= context_.options.gateway_timeout &&
         !std::exchange(gateway.is_down, true)) {
       gateway.down_time = now;

@@ -159,11 +159,12 @@ struct ForgottenClients {
 struct GatewayState {
   std::string name;
   ProcessPresence presence;
-  bool is_down = false;                  // False also while a new leader waits for it to register.
-  Instant down_time;                     // When `is_down` was set.
-  absl::btree_set<VolumeId> volume_ids;  // With the volume or one of its snapshots attached here.
-  Instant relay_time = Instant::min();   // Of the last RelayedHeartbeat.
-  Instant start_time;                    // When its process first registered with this leader.
+  bool is_down = false;                   // False also while a new leader waits for it to register.
+  Instant down_time;                      // When `is_down` was set.
+  uint64_t first_unsent_id = UINT64_MAX;  // It cannot have received an object from this id on.
+  absl::btree_set<VolumeId> volume_ids;   // With the volume or one of its snapshots attached here.
+  Instant relay_time = Instant::min();    // Of the last RelayedHeartbeat.
+  Instant start_time;                     // When its process first registered with this leader.
   uint32_t short_run_count = 0;  // The preceding processes that all ended within kMinStableRunTime.
   absl::btree_set<VolumeId> dirty_volume_ids;
   uint64_t assignment_bytes = 0;                            // The sum over `volume_ids`.
@@ -183,6 +184,7 @@ struct GatewayState {
   uint64_t unknown_volume_digest = 0;  // See GatewayRecord.
   uint64_t order_epoch = 0;            // Likewise.
   uint64_t fence_id = 0;               // Likewise.
+  uint64_t first_session_id = 0;       // Likewise.
   // Shared with each fence that has yet to end some of its exports. It gets no new one meanwhile.
   std::weak_ptr<void> running_fence;
   std::string vhost_user_directory;

@@ -43,6 +43,7 @@ proto::GatewayRecord make_gateway_record(const GatewayState& gateway) {
   record.set_unknown_volume_digest(gateway.unknown_volume_digest);
   record.set_order_epoch(gateway.order_epoch);
   record.set_fence_id(gateway.fence_id);
+  record.set_first_session_id(gateway.first_session_id);
   fill_stored_clients(gateway, record);
   if (gateway.export_marks.sequence() != 0) {
     *record.mutable_export_marks() = gateway.export_marks;

@@ -70,6 +70,7 @@ Result<> ClusterState::load_processes(CatalogContents& contents) {
     gateways_[record.name()].unknown_volume_digest = record.unknown_volume_digest();
     gateways_[record.name()].order_epoch = record.order_epoch();
     gateways_[record.name()].fence_id = record.fence_id();
+    gateways_[record.name()].first_session_id = record.first_session_id();
     gateways_[record.name()].export_marks = record.export_marks();
     gateways_[record.name()].is_removed = gateways_[record.name()].is_down = record.is_removed();
   }

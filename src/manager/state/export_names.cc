@@ -187,6 +187,7 @@ void initialize_export_marks(ClusterState& state, GatewayState& gateway,
   if (!has_export_tokens(state)) {
     return;
   }
+  gateway.first_session_id = request.session_id();
   gateway.export_marks.set_sequence(request.export_mark_sequence());
   if (request.cluster_id() != 0 || state.get_cluster_record().may_lack_gateways()) {
     mark_all_new_names(state, gateway);
@@ -197,8 +198,9 @@ void initialize_export_marks(ClusterState& state, GatewayState& gateway,
 
 void verify_export_marks(ClusterState& state, GatewayState& gateway,
                          const proto::RegisterGateway& request) {
+  // The first process has lost no state file. It lacks marks only if it has never got a reply.
   if (has_export_tokens(state) && request.export_mark_sequence() == 0 &&
-      !has_registered_with_leader(gateway)) {
+      !has_registered_with_leader(gateway) && request.session_id() != gateway.first_session_id) {
     mark_all_new_names(state, gateway);
     commit_export_marks(state, gateway);
   }

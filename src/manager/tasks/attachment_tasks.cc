@@ -278,11 +278,20 @@ class DetachCheck {
     const proto::SnapshotRecord& snapshot = volume.snapshots.at(export_.snapshot_name);
     for (const std::string& name : snapshot.gateways()) {
       // The volume's own gateway continues to export it.
-      if ((name != volume.record.gateway() || export_.is_volume_named) &&
-          has_snapshot_client(*state_.find_gateway(name), snapshot)) {
+      if (name == volume.record.gateway() && !export_.is_volume_named) {
+        continue;
+      }
+      const GatewayState& gateway = *state_.find_gateway(name);
+      if (has_snapshot_client(gateway, snapshot)) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "snapshot '{}' is in use on gateway '{}'; disconnect its client, or use "
                           "--force",
+                          export_.name, name);
+      }
+      if (may_have_unreported_client(gateway, snapshot)) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "snapshot '{}' may be in use on gateway '{}', which is silent; wait for "
+                          "it, or use --force",
                           export_.name, name);
       }
     }

@@ -246,8 +246,9 @@ class StatusService::StatusBuilder {
       }
       has_stalled_volume_ |= gateway.is_up() && gateway.heartbeat.has_stalled_volume();
       for (const proto::Alarm& alarm : gateway.heartbeat.typed_alarms()) {
-        // No volume fault shows that the gateway cannot serve a snapshot.
-        is_degraded_ |= alarm.kind() == proto::Alarm::KEY_UNAVAILABLE;
+        // No volume fault shows that the gateway cannot serve a snapshot, or one of its clients.
+        is_degraded_ |= alarm.kind() == proto::Alarm::KEY_UNAVAILABLE ||
+                        alarm.kind() == proto::Alarm::CLIENT_STALLED;
         info.add_alarms(alarm.text());
         add_cause("gateway {} reports: {}", name, alarm.text());
       }

@@ -11,7 +11,7 @@ namespace {
 using Hold = proto::SnapshotRecord::Hold;
 
 bool is_report_awaited(const GatewayState& gateway) {
-  return !gateway.is_down && gateway.heartbeat.applied_revision() == 0;
+  return !gateway.is_down && (!gateway.is_up() || gateway.heartbeat.applied_revision() == 0);
 }
 
 // Empty if there is none.
@@ -30,6 +30,9 @@ std::string describe_reader(const AdminContext& context, const VolumeState& volu
     }
     if (is_report_awaited(gateway)) {
       return fmt::format("any client of gateway '{}', which has yet to report", name);
+    }
+    if (name == volume.record.gateway() && may_have_unreported_client(gateway, snapshot)) {
+      return fmt::format("any client of gateway '{}', which is silent and not fenced", name);
     }
   }
   return "";
@@ -54,6 +57,11 @@ bool has_snapshot_client(const GatewayState& gateway, const proto::SnapshotRecor
   };
   return std::ranges::any_of(gateway.heartbeat.open_snapshots(), is_open) ||
          (!gateway.is_up() && std::ranges::any_of(gateway.clients.clients(), is_client));
+}
+
+bool may_have_unreported_client(const GatewayState& gateway,
+                                const proto::SnapshotRecord& snapshot) {
+  return gateway.is_down && snapshot.id() < gateway.first_unsent_id;
 }
 
 Result<> check_snapshot_deletable(const AdminContext& context, const VolumeState& volume,

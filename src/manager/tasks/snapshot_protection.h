@@ -9,6 +9,8 @@ inline constexpr int64_t kHoldSeconds = 60;
 
 // By the gateway's last report, which stays valid while it is silent.
 bool has_snapshot_client(const GatewayState& gateway, const proto::SnapshotRecord& snapshot);
+// A silent gateway still opens each snapshot that it has received.
+bool may_have_unreported_client(const GatewayState& gateway, const proto::SnapshotRecord& snapshot);
 
 // Fails with the reason if the snapshot is protected, attached, the base of an import or, unless
 // `ignores_readers`, being read. A reader whose snapshot is deleted all the same gets an error, so

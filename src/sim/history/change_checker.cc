@@ -72,8 +72,8 @@ Violation check_against_writes(const History& history, const ChangeRecord& recor
         !record.changed_sectors.contains_all({sectors})) {
       IntervalSet omitted{sectors};
       omitted.erase_all(record.changed_sectors);
-      // A block that is a hole in both snapshots has not changed.
-      if (!omitted.get_intersection(data_sectors[record.base_index]).empty() ||
+      // A trim of a block that is a hole in both snapshots may not be stored.
+      if (!write.is_zeroes || !omitted.get_intersection(data_sectors[record.base_index]).empty() ||
           !omitted.get_intersection(data_sectors[record.target_index]).empty()) {
         return "omits " + format_write(history, id);
       }

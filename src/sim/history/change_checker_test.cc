@@ -48,9 +48,9 @@ TEST_F(ChangeCheckerTest, RejectsAnOmittedTrimOnlyIfItReplacedData) {
   EXPECT_EQ(check_answer({{0, 8}}), std::nullopt);
 }
 
-TEST_F(ChangeCheckerTest, AcceptsAnOmittedWriteOnlyIfBothSnapshotsHaveAHole) {
+TEST_F(ChangeCheckerTest, RejectsAnOmittedWriteThatWasTrimmed) {
   history.writes.push_back({{0, 8}, 320, 330, /*is_zeroes=*/true});
-  EXPECT_EQ(check_answer({}), std::nullopt);
+  EXPECT_THAT(check_answer({}), Optional(HasSubstr("omits")));
   history.writes.push_back({{0, 1}, 10, 20});
   EXPECT_THAT(check_answer({}), Optional(HasSubstr("omits")));
 }

@@ -42,6 +42,19 @@ TEST_F(SnapshotReaderTest, ReaderOnASilentGatewayPreventsTheDeletion) {
   EXPECT_TRUE(execute_request(kDeleteRequest));
 }
 
+TEST_F(SnapshotReaderTest, ReaderThatASilentGatewayHasNotReportedPreventsTheDeletion) {
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  world.run_for(10s);
+  const std::unique_ptr<Volume> reader = open_export("v@s");
+  EXPECT_FALSE(execute_request(kDeleteRequest));
+  manager.crash(CrashKind::kKill);
+  manager.start();
+  world.run_for(10s);
+  EXPECT_FALSE(execute_request(kDeleteRequest));
+  ASSERT_TRUE(execute_request("create_snapshots { snapshot: 'unsent' }"));
+  EXPECT_TRUE(execute_request("delete_snapshots { snapshot: 'unsent' }"));
+}
+
 TEST_F(SnapshotReaderTest, DetachOfAVolumeAndItsSnapshotSparesTheReader) {
   volume.reset();
   ASSERT_TRUE(execute_request("attach_volumes { names: 'v@s' gateway: 'gateway0' }"));

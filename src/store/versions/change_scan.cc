@@ -39,7 +39,7 @@ void scan_extent(const ExtentVersions& extent, Interval blocks, const ChangeQuer
          extent.resolve_block(offset, *query.replaced_by_index).index == version.index)) {
       continue;
     }
-    if (!version.has_data()) {
+    if (!version.has_data() && !query.includes_all_tombstones) {
       const StoredVersion base_version = extent.resolve_block(offset, query.base_index);
       if (!base_version.has_data() && (base_version.index != 0 || block < base_end)) {
         continue;
@@ -62,9 +62,17 @@ BlockChanges scan_changes(const VersionMap& versions, const ChangeQuery& query,
     const BlockNumber first = changes.end_block;
     const BlockNumber end =
         std::min(query.blocks.get_end(), (first / kBlocksPerExtent + 1) * kBlocksPerExtent);
-    if (const ExtentVersions* extent = versions.find_extent(first);
-        extent != nullptr && extent->get_highest_index() > threshold &&
-        (extent->has_data() || end > base_end)) {
+    const ExtentVersions* extent = versions.find_extent(first);
+    const bool has_newer_version = extent != nullptr && extent->get_highest_index() > threshold;
+    if (has_newer_version && query.includes_all_tombstones && extent->has_only_whole_trims()) {
+      if (changes.changed_blocks.get_intervals().size() > kMaxIntervalsPerScan) {
+        break;
+      }
+      if (extent->resolve_block(0, query.as_of_index).index > query.base_index) {
+        changes.changed_blocks.insert({first, end});
+      }
+    } else if (has_newer_version &&
+               (query.includes_all_tombstones || extent->has_data() || end > base_end)) {
       if (++extent_count > kMaxExtentsPerScan ||
           changes.changed_blocks.get_intervals().size() +
                   changes.data_blocks.get_intervals().size() >

@@ -15,6 +15,9 @@ constexpr size_t kMaxRunsPerTombstone = 8;
 // A snapshot retains each partial tombstone that a trim replaces as up to 18 segments. This keeps a
 // wide trim's growth near that of the ordinary one for which it was admitted.
 constexpr size_t kMaxRetainingRunCount = 4;
+// The changes since a snapshot include every hole of a later wide trim. So a group with a
+// snapshot widens no trim while it has fewer runs without data than this.
+constexpr ptrdiff_t kMinEmptyRunCountUnderSnapshot = 32;
 
 Runs find_overlapping_runs(const ExtentTable& extents, Interval numbers) {
   const Runs runs = Runs(extents.get_runs()).subspan(extents.find_run_index(numbers.begin));
@@ -94,6 +97,12 @@ BlockRange widen_trim(const VersionMap& versions, BlockRange blocks, Interval ex
                                         runs[index - 1]->versions.get_highest_index());
   }
   if (merged_count == 0 || runs.size() > merged_count * kMaxRunsPerTombstone) {
+    return blocks;
+  }
+  const auto is_empty = [](const auto& run) { return !run->versions.has_data(); };
+  if (!state.snapshots.empty() &&
+      std::ranges::count_if(versions.get_extents().get_runs(), is_empty) <
+          kMinEmptyRunCountUnderSnapshot) {
     return blocks;
   }
   const uint32_t number = blocks.first / kBlocksPerExtent;

@@ -1,0 +1,29 @@
+# A dirty bitmap omitted a block that was written and then trimmed
+
+**Found by** an independent tester (a model) of the gateway.
+
+**How it showed.** A mirror that had received the block from an intermediate snapshot kept its data.
+
+**Cause.** The change scan omitted every block that is a hole at both ends, so that a [wide trim](trims.md#wide-trims) would not
+count as a change.
+
+**Fix.** A client's query lists every tombstone above the base. A revert and the search for exclusive versions keep the old
+rule. No format changes.
+
+An exact list is impossible while metadata follows the stored data. After a snapshot, write and trim any subset of n holes. The
+2^n subsets need 2^n answers, so n bits, although no data is stored. A store that merges tombstones must therefore list too few
+blocks or too many, and only too many is safe.
+
+To keep that rare, a group with a snapshot widens no trim below 32 runs without data. Up to there the list is exact.
+
+| Other option | Verdict |
+| --- | --- |
+| List a hole only if a snapshot in between holds data for it | Not built. It fails once that snapshot is deleted, and for a copy of the live volume. |
+| Under a snapshot, widen only a trim that merges 16 tombstones | It failed `MetadataStopsGrowingUnderARetentionOfSnapshots`, because the limit applied between each two extents with data. |
+
+**Test.** `TrimmedChangeTest` and `test_diff_has_a_block_that_was_written_and_then_trimmed`. The simulator's checker now rejects
+such an omission.
+
+**Cost and limits.** After a wide trim, the list and an incremental export can have up to 8 GiB of holes for each group. A group
+with a snapshot keeps up to 32 more runs. The simulator's volumes have too few runs for a wide trim under a snapshot, so only
+unit tests cover it. A node of release 0.3.0 still omits the block.

@@ -1,0 +1,170 @@
+"""A gateway's exports: their changes, their users and their stalls."""
+
+import signal
+import socket
+import struct
+import time
+
+from known_issues.expectations import STALL_SECONDS, expect_replies, expect_true
+from known_issues.network_faults import (
+    FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
+from known_issues.steps import (
+    BLOCK_BYTES, OLD_BLOCK, add_relayed_gateway, attach_volume, create_disk, create_volumes,
+    get_first_group, start_program)
+from support.cluster import MIB, TIMEOUT_SECONDS, connect_new_client, wait_until
+from support.nbd_client import NbdClient
+from support.process_cluster import ProcessCluster
+from support.s3 import enter_network_namespace
+from support.tls import NBD_OPTION_MAGIC
+
+NBD_OPT_INFO = 6
+
+
+def test_diff_has_a_block_that_was_written_and_then_trimmed(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    client = create_disk(cluster, 4 * MIB)
+    cluster.run_command("snapshot", "create", "disk@full")
+    client.write_range(OLD_BLOCK, MIB)
+    cluster.run_command("snapshot", "create", "disk@monday")
+    client.handle.trim(BLOCK_BYTES, MIB)
+    cluster.run_command("snapshot", "create", "disk@tuesday")
+
+    def get_diff(snapshot: str) -> str:
+        return str(cluster.run_command("snapshot", "diff", snapshot, "--from", "full").stdout)
+    assert str(MIB) in get_diff("disk@monday")
+    expect_true(str(MIB) in get_diff("disk@tuesday"), f"the diff omits offset={MIB}")
+
+
+def test_new_gateway_admits_plain_names_after_an_etcd_pause(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, gateways=0)
+    for index, pause_seconds in enumerate((2, 1.7, 2, 2.2, 2, 1.8)):
+        cluster.signal_process("etcd-0", signal.SIGSTOP)
+        gateway = cluster.add_gateway()
+        time.sleep(pause_seconds)
+        cluster.signal_process("etcd-0", signal.SIGCONT)
+        cluster.wait_until_joined()
+        cluster.create_attached_volume(f"disk-{index}", MIB, gateway)
+
+        with expect_replies():
+            connect_new_client(cluster.get_nbd_socket(gateway), f"disk-{index}").shutdown()
+
+
+def repeat_info_queries(socket_path: str, export: bytes, duration_seconds: float) -> None:
+    payload = struct.pack(">I", len(export)) + export + b"\0\0"
+    query = struct.pack(">QII", NBD_OPTION_MAGIC, NBD_OPT_INFO, len(payload)) + payload
+    acknowledgement = struct.pack(">III", NBD_OPT_INFO, 1, 0)
+    deadline = time.monotonic() + duration_seconds
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(TIMEOUT_SECONDS)
+        connection.connect(socket_path)
+        connection.sendall(struct.pack(">I", 3))
+        while time.monotonic() < deadline:
+            connection.sendall(query * 500)
+            replies = b""
+            while replies.count(acknowledgement) < 500:
+                if not (data := connection.recv(MIB)):
+                    return  # The server may limit the options of a handshake.
+                replies += data
+
+
+def test_finished_snapshot_queries_do_not_delay_another_volume(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, capacity_bytes=512 * MIB)
+    for name in create_volumes(cluster, 2, 1 << 40):
+        attach_volume(cluster, name)
+    cluster.run_command("snapshot", "create", "--all", "first")
+    repeat_info_queries(cluster.get_nbd_socket(), b"disk-0@first", 8)
+    client = NbdClient(cluster, "disk-1@first")
+
+    with expect_replies():
+        client.read_range(BLOCK_BYTES, 0, 10)
+
+
+def test_reload_refuses_a_removed_vhost_user_directory(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, gateways=0)
+    name = cluster.add_gateway(vhost_user_directory=cluster.directory / "sockets")
+    cluster.wait_until_joined()
+    cluster.create_attached_volume("disk", MIB)
+    del cluster.settings[name]["vhost_user_directory"]
+    successor = start_program(cluster, *cluster.prepare_command(name), "--take-over")
+    wait_until(lambda: successor.poll() is not None or not cluster.is_running(name),
+               "one of the two processes has exited")
+
+    expect_true(cluster.is_running(name), "the successor has taken over")
+
+
+def test_destination_finds_a_moved_group_without_a_manager(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=6, manager_settings={"rebalance_delay": "1s"})
+    relay = add_relayed_gateway(cluster)
+    create_disk(cluster, 4 * MIB, OLD_BLOCK)
+    cluster.run_command("volume", "migrate", "disk", "--to", "gateway-1")
+    client = NbdClient(cluster, "disk", "gateway-1")
+    client.read_range(BLOCK_BYTES)
+    relay.start_partition()
+    old_nodes = get_first_group(cluster)["nodes"]
+    cluster.run_command("node", "drain", *old_nodes)
+    cluster.kill_processes(*old_nodes)
+
+    with expect_replies():
+        assert client.read_range(BLOCK_BYTES, 0, STALL_SECONDS) == OLD_BLOCK
+
+
+def test_snapshot_deletion_respects_a_reader_on_a_silent_gateway(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, gateways=0)
+    relay = add_relayed_gateway(cluster)
+    create_disk(cluster, MIB, OLD_BLOCK)
+    cluster.run_command("snapshot", "create", "disk@first")
+    reader = NbdClient(cluster, "disk@first")
+    reader.read_range(len(OLD_BLOCK))
+    relay.start_partition()
+    cluster.kill_processes("manager-0")
+    cluster.start_process("manager-0")
+    wait_until(lambda: cluster.get_status()["gateways"][0]["state"] == "down", "it is down")
+    assert reader.read_range(len(OLD_BLOCK)) == OLD_BLOCK
+
+    result = cluster.run_command("snapshot", "delete", "disk@first", check=False)
+    expect_true(result.returncode != 0, "the snapshot is deleted without --force")
+
+
+def test_status_reports_a_stalled_read_at_the_destination_of_a_migration(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.resource_stack.enter_context(enter_network_namespace())
+    mark_daemons(cluster, "gateway-1")
+    cluster.start_cluster(nodes=3, gateways=2)
+    create_disk(cluster, MIB, OLD_BLOCK)
+    cluster.run_command("volume", "migrate", "disk", "--to", "gateway-1")
+    client = NbdClient(cluster, "disk", "gateway-1")
+    client.read_range(BLOCK_BYTES)
+    set_packet_rules(f"{FROM_MARKED_DAEMON} tcp dport {NODE_PORTS} drop")
+    assert not client.poll_reply(client.handle.aio_pread(bytearray(BLOCK_BYTES), 0), 10)
+
+    expect_true(cluster.get_status()["health"] != "ok",
+                "health is ok, although a read has waited for 10 s")
+
+
+def test_status_reports_a_stalled_read_of_a_snapshot(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.resource_stack.enter_context(enter_network_namespace())
+    mark_daemons(cluster, "gateway-1")
+    cluster.start_cluster(nodes=3, gateways=2)
+    create_disk(cluster, MIB, OLD_BLOCK)
+    cluster.run_command("snapshot", "create", "disk@first")
+    cluster.run_command("volume", "attach", "disk@first", "--gateway", "gateway-1")
+    client = NbdClient(cluster, "disk@first", "gateway-1")
+    client.read_range(BLOCK_BYTES)
+    set_packet_rules(f"{FROM_MARKED_DAEMON} tcp dport {NODE_PORTS} drop")
+    client.handle.aio_pread(bytearray(BLOCK_BYTES), 0)
+
+    wait_until(lambda: any("snapshot disk@first is stalled" in cause
+                           for cause in cluster.get_status()["causes"]), "status has the alarm")
+    assert cluster.get_status()["health"] != "ok"

@@ -1,0 +1,66 @@
+"""A gateway's reloads and TCP clients in a cluster with TLS."""
+
+import re
+import subprocess
+import time
+
+from known_issues.expectations import STALL_SECONDS, expect_replies, expect_true
+from known_issues.steps import NEW_BLOCK, OLD_BLOCK
+from known_issues.test_credentials import connect_over_tcp, secure  # noqa: F401
+from support.cluster import BINARY, MIB, wait_until
+from support.nbd_client import NbdClient
+from support.tls import TlsCluster
+
+
+def test_reload_refuses_a_successor_that_no_node_accepts(
+        secure: TlsCluster) -> None:  # noqa: F811
+    cluster = secure.cluster
+    cluster.create_attached_volume("disk", MIB)
+    client = NbdClient(cluster, "disk")
+    client.write_range(OLD_BLOCK)
+    (path := cluster.directory / "changed.toml").write_text(re.sub(
+        r"(?m)^tls_directory = .*$", "", (cluster.directory / "config/gateway-0.toml").read_text()))
+    successor = secure.stack.enter_context(
+        subprocess.Popen([BINARY, "gateway", "--config", path, "--take-over"]))
+    secure.stack.callback(successor.kill)
+    wait_until(lambda: successor.poll() is not None or not cluster.get_pids()["gateway-0"],
+               "one of the two processes has exited")
+
+    with expect_replies():
+        client.write_range(NEW_BLOCK, 0, STALL_SECONDS)
+
+
+def test_idle_tcp_client_stays_a_user_after_another_has_connected(
+        secure: TlsCluster) -> None:  # noqa: F811
+    cluster = secure.cluster
+    secure.addresses["nbd"] = (secure.host, 10809)
+    command = [BINARY, "gateway", "--name", "tcp", "--managers", secure.manager_address,
+               "--data-directory", cluster.directory / "tcp", f"--nbd-listen={secure.host}:10809",
+               "--tls-directory", secure.issue_credential("gateway", "tcp")]
+
+    def wait_for_gateway(state: str) -> None:
+        wait_until(lambda: any((entry["name"], entry["state"]) == ("tcp", state)
+                               for entry in cluster.get_status()["gateways"]), f"tcp is {state}")
+
+    def start_gateway() -> subprocess.Popen[bytes]:
+        process = secure.stack.enter_context(subprocess.Popen(command))
+        secure.stack.callback(process.kill)
+        wait_for_gateway("up")
+        return process
+    gateway = start_gateway()
+    cluster.create_attached_volume("db", MIB, "tcp")
+    export = cluster.query_json("volume", "show", "db")["nbd_export"]
+    credential = secure.issue_credential("nbd-client", "db")
+    idle_handle = connect_over_tcp(secure, credential, export)
+    idle_handle.pwrite(OLD_BLOCK, 0)
+    time.sleep(1)  # The gateway stores its record of the client.
+    gateway.kill()
+    wait_for_gateway("down")
+    start_gateway()
+    other_handle = connect_over_tcp(secure, credential, export)
+    other_handle.pread(len(OLD_BLOCK), 0)
+    other_handle.shutdown()
+    time.sleep(1)
+
+    result = cluster.run_command("volume", "detach", "db", check=False)
+    expect_true(result.returncode != 0, "the volume is detached without --force")
