@@ -63,6 +63,16 @@ void CommitStream::clear() {
   first_busy_time_.reset();
 }
 
+void CommitStream::replace_data(const Buffer& original, const Buffer& copy) {
+  for (PendingOperation& pending : operations_) {
+    if (Mutation* mutation = pending.get_mutation(); mutation != nullptr &&
+                                                     mutation->data.data() == original.data() &&
+                                                     mutation->data.size() == original.size()) {
+      mutation->data = copy;
+    }
+  }
+}
+
 bool CommitStream::has_pending_barrier() const {
   return std::ranges::any_of(operations_, [](const PendingOperation& pending) {
     return std::holds_alternative<Barrier>(pending.operation);

@@ -46,6 +46,9 @@ class CommitStream : private Exchange::Observer {
   // Drops every pending operation. They may still commit.
   void clear();
 
+  // Pending mutations whose data is `original` use the equal `copy` from now on.
+  void replace_data(const Buffer& original, const Buffer& copy);
+
   bool has_pending_barrier() const;
   GroupId get_group_id() const { return group_id_; }
   PrimaryLocator& get_locator() { return locator_; }

@@ -255,6 +255,12 @@ void NodeLink::handle_message(NodeConnection& connection, Message&& message) {
       handle_probe_reply(body.token);
     } else if constexpr (requires { body.request_id; }) {
       const uint64_t id = (body.request_id & ~kDeferrableRequestFlag) >> Exchange::kTagBits;
+      if constexpr (std::same_as<Body, ReadReply>) {
+        if (!body.data.empty()) {
+          data_exchange_id_ = id;
+          data_time_ = now;
+        }
+      }
       if (const auto entry = exchanges_.find(id); entry != exchanges_.end()) {
         entry->second->observer_.handle_reply(static_cast<uint16_t>(body.request_id),
                                               std::move(message));

@@ -91,6 +91,9 @@ class NodeLink {
   uint32_t unanswered_keepalive_count_ = 0;
   Duration device_delay_{};
   Instant device_delay_time_;
+  // Of the latest reply with data.
+  uint64_t data_exchange_id_ = 0;
+  Instant data_time_ = Instant::min();
 };
 
 }  // namespace steadydisk

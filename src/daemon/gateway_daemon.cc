@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -218,6 +219,9 @@ Result<> GatewayDaemon::run_daemon() {
 }
 
 Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& on_taken_over) {
+  // An allocation must not wait for writeback to a kernel NBD device that this process serves.
+  // Later threads inherit the flag.
+  const int flusher_error = prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0) == 0 ? 0 : errno;
   const auto security = load_daemon_security(daemon.tls_directory, PeerRole::kGateway, gateway.name,
                                              gateway.manager_addresses);
   const auto process = security
@@ -230,6 +234,10 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
                            });
   if (!process) {
     return tl::unexpected(process.error());
+  }
+  if (flusher_error != 0) {
+    spdlog::info("{}; grant CAP_SYS_RESOURCE if this host uses the kernel's NBD client",
+                 make_system_error(flusher_error, "set", "PR_SET_IO_FLUSHER").value().message);
   }
   UringEventLoop& loop = (*process)->get_loop();
   if (nbd_socket.empty()) {

@@ -168,7 +168,12 @@ void Predecessor::poll_long_drains() {
   const Instant now = loop_.get_time();
   DrainSelection selection;
   for (Unit& unit : units_) {
-    unit.deadline = std::min(unit.deadline, now + kLongDrainTimeout);
+    if (unit.deadline == Instant::max()) {
+      unit.deadline = now + kLongDrainTimeout;
+      for (const uint64_t volume_id : unit.volume_ids) {
+        participants_.core->suspend_limits(volume_id);
+      }
+    }
     (unit.are_readers_drained ? selection.all_connection_ids : selection.reader_ids)
         .insert(unit.volume_ids.begin(), unit.volume_ids.end());
   }
@@ -189,9 +194,6 @@ void Predecessor::poll_long_drains() {
       return send_transfer(unit);
     }
     unit->deadline = Instant::max();
-    for (const uint64_t volume_id : unit->volume_ids) {
-      participants_.core->suspend_limits(volume_id);
-    }
     for (FrontEnd* front_end : participants_.front_ends) {
       front_end->close_undrained_readers(unit->volume_ids);
     }

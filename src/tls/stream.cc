@@ -167,6 +167,9 @@ std::span<const std::byte> Stream::decrypt_input(std::span<const std::byte> inpu
   while (state_ == State::kOpen && !is_paused_ && handlers_.on_data && !input.empty()) {
     const Result<size_t> size = session_->decrypt_record(input, plaintext);
     if (!size) {
+      if (size.error().code == ErrorCode::kUnavailable) {
+        send_close_notify();  // The answer to the peer's.
+      }
       fail_stream(size.error());
     } else if (*size > 0) {
       handlers_.on_data(std::span(plaintext).first(*size));

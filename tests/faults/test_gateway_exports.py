@@ -1,23 +1,34 @@
 """A gateway's exports: their changes, their users and their stalls."""
 
+import os
+import re
+import select
 import signal
 import socket
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Callable
+
+import nbd
 
 from known_issues.expectations import STALL_SECONDS, expect_replies, expect_true
 from known_issues.network_faults import (
-    FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
+    FROM_MARKED_DAEMON, LIMIT_RATE, NODE_PORTS, create_slow_link, mark_daemons, set_packet_rules)
 from known_issues.steps import (
     BLOCK_BYTES, OLD_BLOCK, add_relayed_gateway, attach_volume, create_disk, create_volumes,
     get_first_group, start_program)
-from support.cluster import MIB, TIMEOUT_SECONDS, connect_new_client, wait_until
+from support.cluster import (
+    MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, connect_new_client, wait_until)
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.s3 import enter_network_namespace
 from support.tls import NBD_OPTION_MAGIC
 
 NBD_OPT_INFO = 6
+CAP_SYS_RESOURCE = 24
+PF_MEMALLOC_NOIO = 0x80000  # The task flag that PR_SET_IO_FLUSHER sets.
 
 
 def test_diff_has_a_block_that_was_written_and_then_trimmed(
@@ -168,3 +179,88 @@ def test_status_reports_a_stalled_read_of_a_snapshot(process_cluster: ProcessClu
     wait_until(lambda: any("snapshot disk@first is stalled" in cause
                            for cause in cluster.get_status()["causes"]), "status has the alarm")
     assert cluster.get_status()["health"] != "ok"
+
+
+def test_reads_share_a_slow_gateway_link(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.resource_stack.enter_context(enter_network_namespace())
+    create_slow_link("100mbit")
+    set_packet_rules(mark_rule := f"{FROM_MARKED_DAEMON} tcp dport {NODE_PORTS} ct mark set 1")
+    mark_daemons(cluster, "gateway-0")
+    cluster.start_cluster(nodes=3, capacity_bytes=256 * MIB)
+    names = create_volumes(cluster, 48, 32 * MIB)
+    cluster.run_command("volume", "attach", *names, "--gateway", "gateway-0")
+    handles = [NbdClient(cluster, name).handle for name in names]
+    for handle in handles:
+        handle.pwrite(os.urandom(MIB), 0)
+    set_packet_rules(mark_rule, f"ct mark 1 tcp sport {NODE_PORTS} {LIMIT_RATE}")
+    read_count, deadline = -len(handles), time.monotonic() + 20
+    while time.monotonic() < deadline:
+        for handle in handles:
+            if not handle.aio_in_flight():
+                handle.aio_pread(nbd.Buffer(MIB), 0)
+                read_count += 1
+        by_descriptor = {handle.aio_get_fd(): handle for handle in handles}
+        for descriptor in select.select(by_descriptor, [], [], 0.1)[0]:
+            by_descriptor[descriptor].poll(0)
+
+    expect_true(read_count >= 46, f"{read_count=} in 20 s, of 230 that the link can carry")
+
+
+def test_gateway_is_an_io_flusher(process_cluster: ProcessCluster) -> None:
+    """Otherwise its allocations can wait for writeback to a kernel NBD device that it serves."""
+    cluster = process_cluster
+    cluster.start_cluster(nodes=0)
+    directory = Path(f"/proc/{cluster.processes['gateway-0'].pid}")
+    capabilities = int(re.findall(r"CapEff:\s+(\w+)", (directory / "status").read_text())[0], 16)
+
+    if capabilities >> CAP_SYS_RESOURCE & 1:
+        assert int((directory / "stat").read_text().split()[8]) & PF_MEMALLOC_NOIO
+    else:
+        assert "PR_SET_IO_FLUSHER" in cluster.read_log("gateway-0")
+
+
+def test_gateway_unit_is_ordered_before_kubelet() -> None:
+    unit = (REPOSITORY / "packaging/systemd/steadydisk-gateway.service.in").read_text()
+
+    expect_true(re.search(r"^Before=.*kubelet", unit, re.M), "no Before= names kubelet")
+
+
+def test_reload_keeps_a_reader_that_waits_for_its_limit(
+        make_cluster: Callable[[], Cluster]) -> None:
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=3, capacity="64MiB")
+    cluster.create_attached_volume("disk", MIB)
+    cluster.run_command("volume", "limit", "disk", "--bandwidth", "1MiB")
+    client = NbdClient(cluster, "disk")
+    cookies = [client.handle.aio_pread(nbd.Buffer(MIB), 0) for _ in range(32)]
+    with ThreadPoolExecutor() as executor:
+        replies = executor.submit(lambda: [client.wait_for_reply(cookie) for cookie in cookies])
+        cluster.reload_gateway()
+        replies.result()
+
+
+def get_resident_kib(cluster: ProcessCluster) -> int:
+    status = Path(f"/proc/{cluster.processes['gateway-0'].pid}/status").read_text()
+    return int(re.findall(r"VmRSS:\s+(\d+)", status)[0])
+
+
+def test_writes_of_closed_connections_stay_within_the_memory_budget(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    names = create_volumes(cluster, 56, 32 * MIB)
+    cluster.run_command("volume", "attach", *names, "--gateway", "gateway-0")
+    cluster.kill_processes("node-1", "node-2")
+    initial_kib, data = get_resident_kib(cluster), bytearray(b"n" * 32 * MIB)
+    for name in names:
+        client = NbdClient(cluster, name)
+        client.handle.aio_pwrite(data, 0)
+        while client.handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE:
+            if not client.handle.poll(5000):
+                return  # The budget holds the write back.
+        time.sleep(0.1)
+        client.close_connection()
+
+    added_mib = (get_resident_kib(cluster) - initial_kib) >> 10
+    expect_true(added_mib <= 1536, f"{added_mib=}, with a budget of 1 GiB")

@@ -1,15 +1,20 @@
 """A gateway's reloads and TCP clients in a cluster with TLS."""
 
 import re
+import ssl
+import struct
 import subprocess
 import time
 
 from known_issues.expectations import STALL_SECONDS, expect_replies, expect_true
 from known_issues.steps import NEW_BLOCK, OLD_BLOCK
-from known_issues.test_credentials import connect_over_tcp, secure  # noqa: F401
+from known_issues.test_credentials import connect_over_tcp, export_over_tcp, secure  # noqa: F401
 from support.cluster import BINARY, MIB, wait_until
 from support.nbd_client import NbdClient
-from support.tls import TlsCluster
+from support.tls import (
+    NBD_OPT_STARTTLS, NBD_OPTION_MAGIC, TlsCluster, receive_exactly, send_nbd_option)
+
+NBD_OPT_EXPORT_NAME, NBD_REQUEST_MAGIC, NBD_CMD_DISC = 1, 0x25609513, 2
 
 
 def test_reload_refuses_a_successor_that_no_node_accepts(
@@ -64,3 +69,22 @@ def test_idle_tcp_client_stays_a_user_after_another_has_connected(
 
     result = cluster.run_command("volume", "detach", "db", check=False)
     expect_true(result.returncode != 0, "the volume is detached without --force")
+
+
+def test_nbd_listener_answers_close_notify_after_a_disconnect(
+        secure: TlsCluster) -> None:  # noqa: F811
+    credential = export_over_tcp(secure)
+    context = ssl.create_default_context(cafile=credential / "ca-cert.pem")
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    context.load_cert_chain(credential / "client-cert.pem", credential / "client-key.pem")
+    for _ in range(5):
+        connection = secure.connect_socket("nbd")
+        assert send_nbd_option(connection, NBD_OPT_STARTTLS) == 1
+        with context.wrap_socket(connection, server_hostname=secure.host) as session:
+            session.sendall(struct.pack(">QII2s", NBD_OPTION_MAGIC, NBD_OPT_EXPORT_NAME, 2, b"db"))
+            receive_exactly(session, 134)
+            session.sendall(struct.pack(">IHHQQI", NBD_REQUEST_MAGIC, 0, NBD_CMD_DISC, 0, 0, 0))
+            try:
+                session.unwrap()
+            except OSError as error:
+                expect_true(False, f"the listener has sent no close_notify: {error!r}")

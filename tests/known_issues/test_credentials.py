@@ -4,8 +4,6 @@ import contextlib
 import re
 import shutil
 import socket
-import ssl
-import struct
 import time
 from pathlib import Path
 from typing import Callable, Iterator
@@ -19,10 +17,7 @@ from known_issues.steps import NEW_BLOCK, OLD_BLOCK, run_with_timeout
 from support.api_cluster import ApiCluster
 from support.cluster import MIB, Cluster, run_steadydisk, wait_until
 from support.metrics import scrape_metrics
-from support.tls import (
-    NBD_OPT_STARTTLS, NBD_OPTION_MAGIC, TlsCluster, receive_exactly, send_nbd_option)
-
-NBD_OPT_EXPORT_NAME, NBD_REQUEST_MAGIC, NBD_CMD_DISC = 1, 0x25609513, 2
+from support.tls import TlsCluster
 
 
 @pytest.fixture
@@ -119,22 +114,3 @@ def test_metrics_have_the_expiry_of_a_worker_certificate(secure: TlsCluster) -> 
                                          scrape_metrics(secure), re.M)), default=float("inf"))
     expect_true(poll_until(lambda: get_first_expiry() < time.time() + 30 * 86400, 5),
                 f"the first expiry is in {(get_first_expiry() - time.time()) / 86400:.0f} days")
-
-
-@fails_sometimes
-def test_nbd_listener_answers_close_notify_after_a_disconnect(secure: TlsCluster) -> None:
-    credential = export_over_tcp(secure)
-    context = ssl.create_default_context(cafile=credential / "ca-cert.pem")
-    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
-    context.load_cert_chain(credential / "client-cert.pem", credential / "client-key.pem")
-    for _ in range(5):
-        connection = secure.connect_socket("nbd")
-        assert send_nbd_option(connection, NBD_OPT_STARTTLS) == 1
-        with context.wrap_socket(connection, server_hostname=secure.host) as session:
-            session.sendall(struct.pack(">QII2s", NBD_OPTION_MAGIC, NBD_OPT_EXPORT_NAME, 2, b"db"))
-            receive_exactly(session, 134)
-            session.sendall(struct.pack(">IHHQQI", NBD_REQUEST_MAGIC, 0, NBD_CMD_DISC, 0, 0, 0))
-            try:
-                session.unwrap()
-            except OSError as error:
-                expect_true(False, f"the listener has sent no close_notify: {error!r}")

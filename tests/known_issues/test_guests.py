@@ -10,7 +10,7 @@ import pytest
 from e2e.test_vhost_user import MEMORY_OPTIONS, get_chardev_name, image  # noqa: F401
 from known_issues.expectations import (
     STALL_SECONDS, expect_true, fails_always, fails_sometimes, poll_until)
-from support.cluster import MIB, TIMEOUT_SECONDS, Cluster, wait_until
+from support.cluster import MIB, Cluster, wait_until
 from support.guest import Guest
 from support.guest_image import GuestImage
 
@@ -83,17 +83,12 @@ def test_guest_survives_the_death_of_its_gateway_during_a_reconnection(
     time.sleep(3)
     cluster.kill_processes("gateway-0")
     cluster.start_process("gateway-0")
-    if try_write(guest, 5) or not poll_until(lambda: has_cause(cluster, "pause and resume")):
+    if try_write(guest, 5):
         return
-    try:
-        guest.execute_monitor_command("stop")
-        guest.execute_monitor_command("cont")
-        is_served = try_write(guest)
-    except (AssertionError, ConnectionError):
-        guest.process.wait(TIMEOUT_SECONDS)
-        is_served = False
+    wait_until(lambda: has_cause(cluster, "handshake"), "the status has the alarm")
+    assert not has_cause(cluster, "pause and resume"), "that remedy crashes QEMU"
 
-    expect_true(is_served, f"after the remedy, QEMU has returncode={guest.process.poll()}")
+    expect_true(try_write(guest, 1), "the disk is stalled")
 
 
 @fails_always

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <sstream>
+#include <tuple>
 #include <utility>
 
 #include "base/export_token.h"
@@ -13,9 +14,10 @@ namespace steadydisk::vhost_user {
 namespace {
 
 constexpr const char* kExtension = ".owner";
+constexpr const char* kHandshakeExtension = ".handshake";
 
-std::string make_file_name(const std::string& export_name) {
-  return export_name.substr(get_plain_name(export_name).size() + 1) + kExtension;
+std::string make_file_name(const std::string& export_name, const char* extension = kExtension) {
+  return export_name.substr(get_plain_name(export_name).size() + 1) + extension;
 }
 
 // A reused id is harmless: its new process creates a device before it uses one.
@@ -37,6 +39,9 @@ OwnerTable::OwnerTable(UringEventLoop& loop, std::filesystem::path directory)
       ClientAddress& owner = entries_[file->path().filename()].owner.emplace();
       std::istringstream(read_file(file->path()).value_or("")) >> owner.process_id >>
           owner.process_inode;
+    } else if (file->path().extension() == kHandshakeExtension &&
+               unlink(file->path().c_str()) == 0) {
+      handshake_file_names_.insert(file->path().filename());
     }
   }
 }
@@ -103,12 +108,33 @@ void OwnerTable::save_owner(const std::string& file_name, const ClientAddress& p
 void OwnerTable::remove_attachment(const std::string& export_name) {
   if (const std::string file_name = make_file_name(export_name); entries_.erase(file_name) > 0) {
     remove_file(file_name);
+    release_handshake_evidence(export_name);
+    take_handshake_evidence(export_name);
   }
 }
 
-// The job is urgent, so that it precedes a later save.
-void OwnerTable::remove_file(const std::string& file_name) {
-  worker_.submit_job([path = directory_ / file_name] { unlink(path.c_str()); }, /*is_urgent=*/true);
+bool OwnerTable::take_handshake_evidence(const std::string& export_name) {
+  return handshake_file_names_.erase(make_file_name(export_name, kHandshakeExtension)) > 0;
+}
+
+// After a failure, the next process only gives more cautious advice.
+void OwnerTable::record_handshake_evidence(const std::string& export_name) {
+  worker_.submit_job(
+      [path = directory_ / make_file_name(export_name, kHandshakeExtension)] {
+        std::ignore = replace_file(path, "");
+      },
+      /*is_urgent=*/false);
+}
+
+void OwnerTable::release_handshake_evidence(const std::string& export_name) {
+  const std::string file_name = make_file_name(export_name, kHandshakeExtension);
+  handshake_file_names_.insert(file_name);
+  remove_file(file_name, /*is_urgent=*/false);
+}
+
+// An urgent job precedes a later save. Any other follows the earlier ones.
+void OwnerTable::remove_file(const std::string& file_name, bool is_urgent) {
+  worker_.submit_job([path = directory_ / file_name] { unlink(path.c_str()); }, is_urgent);
 }
 
 }  // namespace steadydisk::vhost_user

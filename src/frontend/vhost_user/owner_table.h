@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/client_address.h"
@@ -25,6 +26,13 @@ class OwnerTable {
   Result<std::shared_ptr<void>> claim_attachment(const std::string& export_name,
                                                  const ClientAddress& process, bool is_new_device);
   void remove_attachment(const std::string& export_name);
+  // True if the owner's previous connection is known to have followed a complete handshake. Only
+  // one connection gets that answer, also across restarts, because its own handshake can fail.
+  bool take_handshake_evidence(const std::string& export_name);
+  // The owner's connection follows a complete handshake. Call release_handshake_evidence() when it
+  // ends, unless the process does too.
+  void record_handshake_evidence(const std::string& export_name);
+  void release_handshake_evidence(const std::string& export_name);
   // No owner changes while it is suspended, so that both processes of a reload have the same.
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   bool is_saving() const;
@@ -38,11 +46,12 @@ class OwnerTable {
   };
 
   void save_owner(const std::string& file_name, const ClientAddress& process);
-  void remove_file(const std::string& file_name);
+  void remove_file(const std::string& file_name, bool is_urgent = true);
 
   UringEventLoop& loop_;
   std::filesystem::path directory_;
-  std::map<std::string, Entry> entries_;  // By file name.
+  std::map<std::string, Entry> entries_;        // By file name.
+  std::set<std::string> handshake_file_names_;  // Of the evidence that is in no file.
   bool is_suspended_ = false;
   Lifetime lifetime_;
   WorkerPool worker_{"vhost-owners", 1};

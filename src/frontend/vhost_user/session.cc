@@ -24,6 +24,10 @@ constexpr Duration kMaxAdmissionDelay = 5s;
 constexpr Duration kSilenceTimeout = 5s;
 constexpr std::string_view kSilenceText =
     "QEMU has connected without a handshake: if its guest is running, pause and resume it";
+// It does so after a failed handshake too, and its next start of the device is then a segfault.
+constexpr std::string_view kUnexplainedSilenceText =
+    "QEMU has connected without a handshake, and its last one may have failed: if its guest "
+    "stalls, restart it in a new QEMU, because resuming it after a pause can crash this one";
 
 }  // namespace
 
@@ -68,11 +72,30 @@ void Session::forget_removed_device() {
 }
 
 void Session::start_silence_timer() {
+  follows_handshake_ =
+      is_present_owner() && context_.owners.take_handshake_evidence(make_token_name());
   silence_timer_.start(kSilenceTimeout, [this] {
     is_silent_ = true;
-    log_warning(kSilenceText);
+    if (follows_handshake_) {
+      record_handshake();
+    }
+    log_warning(describe_silence());
     update_alarm();
   });
+}
+
+std::string_view Session::describe_silence() const {
+  return follows_handshake_ ? kSilenceText : kUnexplainedSilenceText;
+}
+
+std::string Session::make_token_name() const {
+  return append_export_token(get_plain_name(export_name_), export_->get_token());
+}
+
+void Session::record_handshake() {
+  if (is_present_owner() && !std::exchange(has_recorded_handshake_, true)) {
+    context_.owners.record_handshake_evidence(make_token_name());
+  }
 }
 
 Result<> Session::open_export(const std::string& name) {
@@ -234,9 +257,7 @@ Result<bool> Session::claim_attachment(bool is_new_device) {
   if (!export_ || export_->has_ended()) {
     return make_error(ErrorCode::kFenced, "its attachment has ended");
   }
-  return context_.owners
-      .claim_attachment(append_export_token(get_plain_name(export_name_), export_->get_token()),
-                        process_, is_new_device)
+  return context_.owners.claim_attachment(make_token_name(), process_, is_new_device)
       .map([this](std::shared_ptr<void> claim) {
         owner_claim_ = std::move(claim);
         return owner_claim_ != nullptr;
@@ -258,6 +279,7 @@ Result<> Session::send_config(Message& message) {
     log_warning("refusing the client: " + is_owner.error().message);
     return send_message(*socket_, kGetConfig, kReplyFlag, {});
   }
+  record_handshake();
   reported_size_ = export_->get_size();
   const virtio_blk_config config = make_device_config(*reported_size_);
   size_t offset = header->offset;
@@ -342,6 +364,7 @@ Result<> Session::start_queue(uint32_t index, const QueueSettings& settings) {
       .first->second.set_halted(migration_check_ || !halt_cause_.empty());
   if (queues_.size() == 1) {
     has_started_with_channel_ = channel_.has_value();
+    record_handshake();
     poll_admission();
   }
   // QEMU has dropped the dirty log of the previous connection without reading it.
@@ -470,7 +493,7 @@ void Session::update_alarm() {
     return;
   }
   if (is_silent_) {
-    export_->set_stall_cause(std::string(kSilenceText));
+    export_->set_stall_cause(std::string(describe_silence()));
   } else if (halt_cause_.empty() && queue_context_->waiting_write_count > 0) {
     export_->set_stall_cause("its writes wait for free space");
   } else {
@@ -490,6 +513,9 @@ void Session::close_connection(const Error& error) {
     context_.connection_warning.log_warning(
         context_.loop.get_time(),
         fmt::format("vhost-user export={}: closing a connection: {}", export_name_, error.message));
+  }
+  if (has_recorded_handshake_ && is_present_owner()) {
+    context_.owners.release_handshake_evidence(make_token_name());
   }
   // QEMU reconnects after any close, also its own, unless it has removed the device. After a start,
   // only that removal closes the channel first.

@@ -62,6 +62,10 @@ class Session {
   void defer_clean_end();
   void forget_removed_device();
   void start_silence_timer();
+  std::string_view describe_silence() const;
+  std::string make_token_name() const;
+  bool is_present_owner() const { return owner_claim_ && !export_->has_ended(); }
+  void record_handshake();
   WriterOrder::Writer& register_writer();
   void resume_queues();
   void open_channel();
@@ -105,6 +109,8 @@ class Session {
   bool has_started_queue_ = false;
   bool has_started_with_channel_ = false;
   bool is_silent_ = false;
+  bool follows_handshake_ = false;  // QEMU's last one before this connection was complete.
+  bool has_recorded_handshake_ = false;
   std::string halt_cause_;  // Empty unless the queues have failed.
   ThrottledWarning warning_;
 

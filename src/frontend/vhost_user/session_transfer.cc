@@ -168,6 +168,8 @@ Result<> Session::import_connection(const VhostUserConnection& state,
   }
   if (!state.has_sent_message()) {
     start_silence_timer();
+  } else if (is_present_owner() && context_.owners.take_handshake_evidence(make_token_name())) {
+    record_handshake();
   }
   if (state.reported_size_bytes() != 0) {
     reported_size_ = state.reported_size_bytes();

@@ -582,6 +582,11 @@ void RequestQueue::cancel_requests(const Lifetime& client) {
       groups.push_back(piece.group);
       return true;
     });
+    // The front end's memory budget no longer covers the payload.
+    for (Piece& piece : request->pieces) {
+      std::get<GroupWrite>(piece.operation).copy_data();
+    }
+    request->data = {};
     request = request->pieces.empty() ? requests_.erase(request) : std::next(request);
   }
   // Only now, because a grant would sequence a write of the client that is yet to be dropped.

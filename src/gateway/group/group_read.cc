@@ -247,7 +247,12 @@ void GroupRead::hedge_requests() {
 }
 
 void GroupRead::retry_round() {
-  if (is_every_copy_corrupt_ && kind_ == Kind::kData && blocks_.count > 1) {
+  // On a slow link, the requests of a new round would only queue behind these replies.
+  if (std::ranges::any_of(sources_, [](const Source& source) {
+        return source.is_pending() && source.exchange.is_behind_backlog();
+      })) {
+    timer_.start(kMaxRetryDelay, [this] { retry_round(); });
+  } else if (is_every_copy_corrupt_ && kind_ == Kind::kData && blocks_.count > 1) {
     read_blocks_separately();
   } else if (is_every_copy_corrupt_ &&
              pool_.get_time() - corruption_->start_time >= kRepairTimeout && round_count_ > 8) {

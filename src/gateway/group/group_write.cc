@@ -75,6 +75,14 @@ void GroupWrite::yield_blocks() {
   resume_writes(group_);
 }
 
+void GroupWrite::copy_data() {
+  if (!data_.empty()) {
+    Buffer copy = Buffer::copy_from(data_.get_bytes());
+    group_.get_stream().replace_data(data_, copy);
+    data_ = std::move(copy);
+  }
+}
+
 void GroupWrite::set_held(bool is_held) {
   is_held_ = is_held;
   commit_if_fetched();

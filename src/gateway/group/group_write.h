@@ -41,6 +41,8 @@ class GroupWrite {
   void yield_blocks();
   // While it is held, a write takes no sequence number.
   void set_held(bool is_held);
+  // Replaces its data with a copy, because a slice keeps the whole payload of its request alive.
+  void copy_data();
 
  private:
   enum class State : uint8_t { kBlocked, kFetching, kSequenced };

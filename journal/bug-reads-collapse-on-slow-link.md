@@ -1,0 +1,19 @@
+# Reads collapsed on a slow gateway link
+
+**Found by** an independent tester (a model) of the gateway.
+
+**How it showed.** At 100 Mbit/s, 48 volumes with one read of 1 MiB each finished none in 60 s, while the gateway received 715
+MiB.
+
+**Cause.** A round of a read ended after a timeout or a suspicion, and the next one discarded its replies. The new requests
+queued behind those, so no reply was ever on time.
+
+**Fix.** No new round starts while a pending request is behind a backlog that moves: within the last second, and at least 50 ms
+after the request, its node has delivered data for an earlier request. Earlier requests are finite, so a lost request is still
+repeated. Hedges are unchanged, because they are the remedy if only one node's link is slow.
+
+**Test.** `test_reads_share_a_slow_gateway_link`. The tester's script finished 430 reads in 60 s, of the 700 that the link can
+carry.
+
+**Cost and limits.** If a node dies during such a backlog, and the round has no other source, the read waits up to 1 s longer.
+Hedges still waste part of the link.
