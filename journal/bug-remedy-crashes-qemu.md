@@ -13,7 +13,11 @@ evidence is an empty `.handshake` file in the socket directory, written once the
 A new process removes the files before it listens, and each is valid for one connection. So a process that dies before it has
 accepted anything leaves none.
 
-**Test.** `test_guest_survives_a_kill_while_it_is_paused` needs the first advice.
+My first version assumed that worker jobs run in order. They do not, and `SocketsExistOnlyWhileTheVolumeIsAttached` found a
+leftover file.
+
+**Test.** `HandshakeEvidenceIsValidForOneConnectionOfOneProcess` covers the file.
+`test_guest_survives_a_kill_while_it_is_paused` needs the first advice.
 `test_guest_survives_the_death_of_its_gateway_during_a_reconnection` asserts the second, and then fails as expected.
 
 **Cost and limits.** The guest still stalls, which only QEMU or a listener that outlives the gateway can prevent. After two

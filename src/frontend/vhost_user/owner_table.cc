@@ -117,24 +117,41 @@ bool OwnerTable::take_handshake_evidence(const std::string& export_name) {
   return handshake_file_names_.erase(make_file_name(export_name, kHandshakeExtension)) > 0;
 }
 
-// After a failure, the next process only gives more cautious advice.
 void OwnerTable::record_handshake_evidence(const std::string& export_name) {
-  worker_.submit_job(
-      [path = directory_ / make_file_name(export_name, kHandshakeExtension)] {
-        std::ignore = replace_file(path, "");
-      },
-      /*is_urgent=*/false);
+  set_handshake_file(make_file_name(export_name, kHandshakeExtension), /*should_exist=*/true);
 }
 
 void OwnerTable::release_handshake_evidence(const std::string& export_name) {
   const std::string file_name = make_file_name(export_name, kHandshakeExtension);
   handshake_file_names_.insert(file_name);
-  remove_file(file_name, /*is_urgent=*/false);
+  set_handshake_file(file_name, /*should_exist=*/false);
 }
 
-// An urgent job precedes a later save. Any other follows the earlier ones.
-void OwnerTable::remove_file(const std::string& file_name, bool is_urgent) {
-  worker_.submit_job([path = directory_ / file_name] { unlink(path.c_str()); }, is_urgent);
+// Jobs run in any order, so each applies the latest state. A missing file only makes the next
+// process give more cautious advice.
+void OwnerTable::set_handshake_file(const std::string& file_name, bool should_exist) {
+  if (const std::scoped_lock lock(mutex_); should_exist) {
+    expected_file_names_.insert(file_name);
+  } else {
+    expected_file_names_.erase(file_name);
+  }
+  worker_.submit_job(
+      [this, file_name] {
+        std::unique_lock lock(mutex_);
+        const bool is_expected = expected_file_names_.contains(file_name);
+        lock.unlock();
+        if (const std::filesystem::path path = directory_ / file_name; is_expected) {
+          std::ignore = replace_file(path, "");
+        } else {
+          unlink(path.c_str());
+        }
+      },
+      /*is_urgent=*/false);
+}
+
+// The job is urgent, so that it precedes a later save.
+void OwnerTable::remove_file(const std::string& file_name) {
+  worker_.submit_job([path = directory_ / file_name] { unlink(path.c_str()); }, /*is_urgent=*/true);
 }
 
 }  // namespace steadydisk::vhost_user

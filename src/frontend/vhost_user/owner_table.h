@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
@@ -46,12 +47,15 @@ class OwnerTable {
   };
 
   void save_owner(const std::string& file_name, const ClientAddress& process);
-  void remove_file(const std::string& file_name, bool is_urgent = true);
+  void remove_file(const std::string& file_name);
+  void set_handshake_file(const std::string& file_name, bool should_exist);
 
   UringEventLoop& loop_;
   std::filesystem::path directory_;
   std::map<std::string, Entry> entries_;        // By file name.
   std::set<std::string> handshake_file_names_;  // Of the evidence that is in no file.
+  std::mutex mutex_;
+  std::set<std::string> expected_file_names_;  // Of the other evidence. Guarded by `mutex_`.
   bool is_suspended_ = false;
   Lifetime lifetime_;
   WorkerPool worker_{"vhost-owners", 1};

@@ -323,6 +323,16 @@ TEST_F(ServerTest, SocketsExistOnlyWhileTheVolumeIsAttached) {
   EXPECT_EQ(get_mode("disk"), S_IFSOCK | 0660U);
 }
 
+TEST_F(ServerTest, HandshakeEvidenceIsValidForOneConnectionOfOneProcess) {
+  const std::string path = socket_directory + "/1122334455667788.handshake";
+  run_until([&] { return std::filesystem::exists(path); });
+  OwnerTable next_table(*loop, socket_directory);
+  OwnerTable later_table(*loop, socket_directory);
+  EXPECT_FALSE(later_table.take_handshake_evidence(get_token_name()));
+  EXPECT_TRUE(next_table.take_handshake_evidence(get_token_name()));
+  EXPECT_FALSE(next_table.take_handshake_evidence(get_token_name()));
+}
+
 TEST_F(ServerTest, OnlyOneProcessOwnsTheDirectory) {
   const auto lock = SocketDirectory::acquire_directory(socket_directory);
   EXPECT_TRUE(lock);
