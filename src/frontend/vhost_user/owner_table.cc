@@ -108,8 +108,9 @@ void OwnerTable::save_owner(const std::string& file_name, const ClientAddress& p
 void OwnerTable::remove_attachment(const std::string& export_name) {
   if (const std::string file_name = make_file_name(export_name); entries_.erase(file_name) > 0) {
     remove_file(file_name);
-    release_handshake_evidence(export_name);
     take_handshake_evidence(export_name);
+    update_handshake_file(make_file_name(export_name, kHandshakeExtension),
+                          [](int& count) { count = 0; });
   }
 }
 
@@ -118,27 +119,32 @@ bool OwnerTable::take_handshake_evidence(const std::string& export_name) {
 }
 
 void OwnerTable::record_handshake_evidence(const std::string& export_name) {
-  set_handshake_file(make_file_name(export_name, kHandshakeExtension), /*should_exist=*/true);
+  update_handshake_file(make_file_name(export_name, kHandshakeExtension),
+                        [](int& count) { ++count; });
 }
 
 void OwnerTable::release_handshake_evidence(const std::string& export_name) {
   const std::string file_name = make_file_name(export_name, kHandshakeExtension);
   handshake_file_names_.insert(file_name);
-  set_handshake_file(file_name, /*should_exist=*/false);
+  update_handshake_file(file_name, [](int& count) { --count; });
 }
 
 // Jobs run in any order, so each applies the latest state. A missing file only makes the next
 // process give more cautious advice.
-void OwnerTable::set_handshake_file(const std::string& file_name, bool should_exist) {
-  if (const std::scoped_lock lock(mutex_); should_exist) {
-    expected_file_names_.insert(file_name);
-  } else {
-    expected_file_names_.erase(file_name);
+void OwnerTable::update_handshake_file(const std::string& file_name,
+                                       absl::FunctionRef<void(int&)> change_count) {
+  {
+    const std::scoped_lock lock(mutex_);
+    int& count = recorded_counts_[file_name];
+    change_count(count);
+    if (count <= 0) {
+      recorded_counts_.erase(file_name);
+    }
   }
   worker_.submit_job(
       [this, file_name] {
         std::unique_lock lock(mutex_);
-        const bool is_expected = expected_file_names_.contains(file_name);
+        const bool is_expected = recorded_counts_.contains(file_name);
         lock.unlock();
         if (const std::filesystem::path path = directory_ / file_name; is_expected) {
           std::ignore = replace_file(path, "");

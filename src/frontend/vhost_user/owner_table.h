@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -48,14 +50,16 @@ class OwnerTable {
 
   void save_owner(const std::string& file_name, const ClientAddress& process);
   void remove_file(const std::string& file_name);
-  void set_handshake_file(const std::string& file_name, bool should_exist);
+  void update_handshake_file(const std::string& file_name,
+                             absl::FunctionRef<void(int&)> change_count);
 
   UringEventLoop& loop_;
   std::filesystem::path directory_;
   std::map<std::string, Entry> entries_;        // By file name.
   std::set<std::string> handshake_file_names_;  // Of the evidence that is in no file.
   std::mutex mutex_;
-  std::set<std::string> expected_file_names_;  // Of the other evidence. Guarded by `mutex_`.
+  // By file name: the open connections with recorded evidence. Guarded by `mutex_`.
+  std::map<std::string, int> recorded_counts_;
   bool is_suspended_ = false;
   Lifetime lifetime_;
   WorkerPool worker_{"vhost-owners", 1};
