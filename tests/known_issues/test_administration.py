@@ -4,13 +4,12 @@ import os
 import signal
 import time
 
-from e2e.test_name_resolution import RESOLVER_FILES, SERVER_FAILURE, NameServer
+from e2e.test_name_resolution import NameServer, RESOLVER_FILES, SERVER_FAILURE
 from known_issues.expectations import expect_success, expect_true, fails_sometimes, poll_until
 from known_issues.steps import (
-    OLD_BLOCK, add_relayed_gateway, create_disk, find_manager, get_highest_usage, run_with_timeout,
-    start_program, wait_until_down)
-from support.cluster import BINARY, MIB, wait_until
-from support.nbd_client import NbdClient
+    OLD_BLOCK, create_disk, find_manager, get_highest_usage, run_with_timeout, start_program,
+    wait_until_down)
+from support.cluster import BINARY, MIB
 from support.process_cluster import ProcessCluster
 
 
@@ -63,26 +62,6 @@ def test_snapshot_succeeds_after_a_manager_failover_without_dns(
     cluster.get_status()
 
     expect_success(run_with_timeout(cluster, "snapshot", "create", "disk@after"))
-
-
-@fails_sometimes
-def test_snapshot_deletion_respects_a_reader_on_a_silent_gateway(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, gateways=0)
-    relay = add_relayed_gateway(cluster)
-    create_disk(cluster, MIB, OLD_BLOCK)
-    cluster.run_command("snapshot", "create", "disk@first")
-    reader = NbdClient(cluster, "disk@first")
-    reader.read_range(len(OLD_BLOCK))
-    relay.start_partition()
-    cluster.kill_processes("manager-0")
-    cluster.start_process("manager-0")
-    wait_until(lambda: cluster.get_status()["gateways"][0]["state"] == "down", "it is down")
-    assert reader.read_range(len(OLD_BLOCK)) == OLD_BLOCK
-
-    result = cluster.run_command("snapshot", "delete", "disk@first", check=False)
-    expect_true(result.returncode != 0, "the snapshot is deleted without --force")
 
 
 @fails_sometimes

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <sstream>
+#include <tuple>
 #include <utility>
 
 #include "base/export_token.h"
@@ -13,9 +14,10 @@ namespace steadydisk::vhost_user {
 namespace {
 
 constexpr const char* kExtension = ".owner";
+constexpr const char* kHandshakeExtension = ".handshake";
 
-std::string make_file_name(const std::string& export_name) {
-  return export_name.substr(get_plain_name(export_name).size() + 1) + kExtension;
+std::string make_file_name(const std::string& export_name, const char* extension = kExtension) {
+  return export_name.substr(get_plain_name(export_name).size() + 1) + extension;
 }
 
 // A reused id is harmless: its new process creates a device before it uses one.
@@ -37,6 +39,9 @@ OwnerTable::OwnerTable(UringEventLoop& loop, std::filesystem::path directory)
       ClientAddress& owner = entries_[file->path().filename()].owner.emplace();
       std::istringstream(read_file(file->path()).value_or("")) >> owner.process_id >>
           owner.process_inode;
+    } else if (file->path().extension() == kHandshakeExtension &&
+               unlink(file->path().c_str()) == 0) {
+      handshake_file_names_.insert(file->path().filename());
     }
   }
 }
@@ -103,7 +108,51 @@ void OwnerTable::save_owner(const std::string& file_name, const ClientAddress& p
 void OwnerTable::remove_attachment(const std::string& export_name) {
   if (const std::string file_name = make_file_name(export_name); entries_.erase(file_name) > 0) {
     remove_file(file_name);
+    take_handshake_evidence(export_name);
+    update_handshake_file(make_file_name(export_name, kHandshakeExtension),
+                          [](int& count) { count = 0; });
   }
+}
+
+bool OwnerTable::take_handshake_evidence(const std::string& export_name) {
+  return handshake_file_names_.erase(make_file_name(export_name, kHandshakeExtension)) > 0;
+}
+
+void OwnerTable::record_handshake_evidence(const std::string& export_name) {
+  update_handshake_file(make_file_name(export_name, kHandshakeExtension),
+                        [](int& count) { ++count; });
+}
+
+void OwnerTable::release_handshake_evidence(const std::string& export_name) {
+  const std::string file_name = make_file_name(export_name, kHandshakeExtension);
+  handshake_file_names_.insert(file_name);
+  update_handshake_file(file_name, [](int& count) { --count; });
+}
+
+// Jobs run in any order, so each applies the latest state. A missing file only makes the next
+// process give more cautious advice.
+void OwnerTable::update_handshake_file(const std::string& file_name,
+                                       absl::FunctionRef<void(int&)> change_count) {
+  {
+    const std::scoped_lock lock(mutex_);
+    int& count = recorded_counts_[file_name];
+    change_count(count);
+    if (count <= 0) {
+      recorded_counts_.erase(file_name);
+    }
+  }
+  worker_.submit_job(
+      [this, file_name] {
+        std::unique_lock lock(mutex_);
+        const bool is_expected = recorded_counts_.contains(file_name);
+        lock.unlock();
+        if (const std::filesystem::path path = directory_ / file_name; is_expected) {
+          std::ignore = replace_file(path, "");
+        } else {
+          unlink(path.c_str());
+        }
+      },
+      /*is_urgent=*/false);
 }
 
 // The job is urgent, so that it precedes a later save.
