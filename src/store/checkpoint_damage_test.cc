@@ -77,6 +77,22 @@ TEST_F(CheckpointDamageTest, NoBlockOfTheSuperblockAreaIsRequired) {
   }
 }
 
+TEST_F(CheckpointDamageTest, WriteProbeChangesNoBlockOfTheSuperblockArea) {
+  raise_version(kLogParityVersion);
+  write_until_log_wraps();
+  const SimulatedDisk::Image image = disk.get_image();
+  const uint64_t write_count = disk.get_statistics().write_count;
+  store->probe_device();
+  world.run_for(10ms);
+  ASSERT_GT(disk.get_statistics().write_count, write_count);
+  for (uint64_t block = 2; block < kBlocksPerSuperblockCopy; ++block) {
+    EXPECT_TRUE(
+        !image.contains(block) ||
+        std::ranges::equal(image.at(block).get_bytes(), disk.get_image().at(block).get_bytes()))
+        << block;
+  }
+}
+
 TEST_F(CheckpointDamageTest, IdleStoreIsProtectedByTheFirstCheckpointAfterTheVersionRises) {
   raise_version(kVersionWithoutParity);
   write_until_log_wraps();

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "store/persistence/foreign_write_check.h"
+#include "store/persistence/log_parity.h"
 #include "store/persistence/store_device.h"
 #include "store/persistence/superblock.h"
 
@@ -12,8 +13,8 @@ namespace {
 // The first probe has then been unanswered for 3 s.
 constexpr uint64_t kHungTickCount = 4;
 constexpr int kMaxPendingCount = 8;
-// In each half of the superblock area. No release uses this block, and it stays zero.
-constexpr uint64_t kWriteProbeBlockOffset = kBlocksPerSuperblockCopy - 1;
+// In each half of the superblock area, between the signature and the log's parity. It stays zero.
+constexpr uint64_t kWriteProbeBlockOffset = kBlocksPerSuperblockCopy - LogParity::kBlockCount - 1;
 
 }  // namespace
 
