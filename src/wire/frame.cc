@@ -12,10 +12,6 @@ namespace {
 constexpr uint16_t kTlsAlertPrefix = 0x0315;
 constexpr uint16_t kTlsHandshakePrefix = 0x0316;
 
-Checksum compute_prefix_checksum(std::span<const std::byte> prefix) {
-  return compute_checksum(prefix.subspan(offsetof(FrameHeader, body_size)));
-}
-
 bool is_control_body(std::span<const std::byte> body) {
   return !body.empty() && std::to_integer<size_t>(body[0]) == Message(ControlFrame{}).index();
 }
@@ -49,6 +45,14 @@ bool decode_body(Decoder& decoder, FormatVersion version, Message& message) {
 }
 
 }  // namespace
+
+Checksum compute_prefix_checksum(std::span<const std::byte> prefix) {
+  FormatVersion version = 0;
+  std::memcpy(&version, &prefix[offsetof(FrameHeader, version)], sizeof(version));
+  // One flipped bit turns version 5 into an older one, so from 5 on the checksum depends on it.
+  return compute_checksum(prefix.subspan(offsetof(FrameHeader, body_size))) ^
+         (version > kRelease03Version ? version : 0);
+}
 
 Buffer encode_frame(const Message& message, std::vector<std::byte>& output, FormatVersion version,
                     SenderVersions sender) {

@@ -37,6 +37,9 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 20);
 
+// The value of FrameHeader::checksum for the header and body in `prefix`.
+Checksum compute_prefix_checksum(std::span<const std::byte> prefix);
+
 // Replaces `output` with the header and body of `message`. Returns the payload.
 Buffer encode_frame(const Message& message, std::vector<std::byte>& output,
                     FormatVersion version = kNewestVersion, SenderVersions sender = {});

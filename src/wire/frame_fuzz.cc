@@ -44,9 +44,8 @@ Bytes wrap_in_frame(std::span<const std::byte> contents, size_t payload_size,
   Bytes frame(sizeof(header));
   frame.insert(frame.end(), contents.begin(), contents.end());
   std::memcpy(frame.data(), &header, sizeof(header));
-  header.checksum = compute_checksum(std::span(frame)
-                                         .first(sizeof(header) + header.body_size)
-                                         .subspan(offsetof(FrameHeader, body_size)));
+  header.checksum =
+      compute_prefix_checksum(std::span(frame).first(sizeof(header) + header.body_size));
   std::memcpy(frame.data(), &header, sizeof(header));
   return frame;
 }

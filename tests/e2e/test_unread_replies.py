@@ -8,7 +8,7 @@ import struct
 import tomllib
 from pathlib import Path
 
-from support.cluster import MIB, TIMEOUT_SECONDS, wait_until
+from support.cluster import MIB, NEWEST_VERSION, TIMEOUT_SECONDS, wait_until
 
 XXHASH = ctypes.CDLL("libxxhash.so.0")
 XXHASH.XXH3_64bits.restype = ctypes.c_uint64
@@ -50,7 +50,7 @@ def encode_snapshot_read(group_id, member_id, snapshot_epoch):
     """A frame with a ReadRequest of src/wire/client_messages.h, in version 1."""
     body = struct.pack("<BQQ24xxIIQ33x", READ_REQUEST_TYPE, group_id, member_id, 0,
                        READ_BYTES // 4096, snapshot_epoch)
-    checked_bytes = struct.pack("<IIHH", len(body), 0, 4, 4) + body
+    checked_bytes = struct.pack("<IIHH", len(body), 0, NEWEST_VERSION, NEWEST_VERSION) + body
     checksum = XXHASH.XXH3_64bits(checked_bytes, ctypes.c_size_t(len(checked_bytes)))
     return struct.pack("<HHI", 0xD15C, 1, checksum & 0xFFFFFFFF) + checked_bytes
 

@@ -136,8 +136,8 @@ class RewrapNewKeysTask final : public AdminTask {
   Outcome advance_task(bool /*is_expired*/) override {
     // The unfinished tasks of the request share the outcome.
     while (task_ || (advance_outcome_.use_count() == 1 && start_next_task())) {
-      const Outcome outcome = task_->advance_task(context_.get_time() - task_start_time_ >=
-                                                  context_.options.request_timeout);
+      Outcome outcome = task_->advance_task(context_.get_time() - task_start_time_ >=
+                                            context_.options.request_timeout);
       if (!outcome || !*outcome) {
         return outcome;
       }
