@@ -14,16 +14,17 @@ An exact list is impossible while metadata follows the stored data. After a snap
 2^n subsets need 2^n answers, so n bits, although no data is stored. A store that merges tombstones must therefore list too few
 blocks or too many, and only too many is safe.
 
-To keep that rare, a group with a snapshot widens no trim below 32 runs without data. Up to there the list is exact.
+To keep that rare, a group with a snapshot widens no trim below 16 runs without data. Up to there the list is exact.
 
 | Other option | Verdict |
 | --- | --- |
 | List a hole only if a snapshot in between holds data for it | Not built. It fails once that snapshot is deleted, and for a copy of the live volume. |
 | Under a snapshot, widen only a trim that merges 16 tombstones | It failed `MetadataStopsGrowingUnderARetentionOfSnapshots`, because the limit applied between each two extents with data. |
+| A limit of 32 runs | It failed `test_writes_and_trims_over_a_thin_volume_leave_no_metadata`, with 8,352 bytes. |
 
 **Test.** `TrimmedChangeTest` and `test_diff_has_a_block_that_was_written_and_then_trimmed`. The simulator's checker now rejects
 such an omission.
 
 **Cost and limits.** After a wide trim, the list and an incremental export can have up to 8 GiB of holes for each group. A group
-with a snapshot keeps up to 32 more runs. The simulator's volumes have too few runs for a wide trim under a snapshot, so only
-unit tests cover it. A node of release 0.3.0 still omits the block.
+with a snapshot keeps up to 16 more runs. The simulator's volumes rarely have that many, so mainly unit tests cover a wide trim under a snapshot. Its
+checker accepts further holes only if a trim lies between the snapshots. A node of release 0.3.0 still omits the block.

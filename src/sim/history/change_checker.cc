@@ -81,6 +81,10 @@ Violation check_against_writes(const History& history, const ChangeRecord& recor
     // A new primary may store a resent write again, which changes no block's contents.
     if (std::max(write.acknowledged, write.resent) > base.requested &&
         write.issued < target.acknowledged) {
+      // The primary may widen a trim over the holes around it.
+      if (write.is_zeroes) {
+        unexplained = unexplained.get_intersection(record.data_sectors);
+      }
       unexplained.erase(
           {write.sectors.begin / kSectorsPerBlock * kSectorsPerBlock,
            (write.sectors.end - 1) / kSectorsPerBlock * kSectorsPerBlock + kSectorsPerBlock});

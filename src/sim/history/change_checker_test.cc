@@ -55,6 +55,14 @@ TEST_F(ChangeCheckerTest, RejectsAnOmittedWriteThatWasTrimmed) {
   EXPECT_THAT(check_answer({}), Optional(HasSubstr("omits")));
 }
 
+TEST_F(ChangeCheckerTest, AcceptsAnUnwrittenHoleOnlyAfterATrim) {
+  history.changes = {{0, 1, {0, 24}, {{0, 24}}, {{0, 8}}}};
+  EXPECT_THAT(check_changes(history), Optional(HasSubstr("unwritten")));
+  history.writes.push_back({{32, 40}, 320, 330, /*is_zeroes=*/true});
+  EXPECT_EQ(check_changes(history), std::nullopt);
+  EXPECT_THAT(check_answer({{0, 24}}), Optional(HasSubstr("unwritten")));
+}
+
 TEST_F(ChangeCheckerTest, RejectsAnAnswerThatContradictsTheContents) {
   history.snapshots[0].reads = {{8, 900, 901, {kZeroValue}}};
   history.snapshots[1].reads = {{8, 900, 901, {2}}};

@@ -17,7 +17,7 @@ constexpr size_t kMaxRunsPerTombstone = 8;
 constexpr size_t kMaxRetainingRunCount = 4;
 // The changes since a snapshot include every hole of a later wide trim. So a group with a
 // snapshot widens no trim while it has fewer runs without data than this.
-constexpr ptrdiff_t kMinEmptyRunCountUnderSnapshot = 32;
+constexpr ptrdiff_t kMinEmptyRunCountUnderSnapshot = 16;
 
 Runs find_overlapping_runs(const ExtentTable& extents, Interval numbers) {
   const Runs runs = Runs(extents.get_runs()).subspan(extents.find_run_index(numbers.begin));
