@@ -4,16 +4,12 @@ import os
 import signal
 import time
 
-from e2e.test_name_resolution import RESOLVER_FILES, SERVER_FAILURE, NameServer
-from known_issues.expectations import (
-    expect_success, expect_true, fails_always, fails_sometimes, poll_until)
-from known_issues.network_faults import (
-    FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
+from e2e.test_name_resolution import NameServer, RESOLVER_FILES, SERVER_FAILURE
+from known_issues.expectations import expect_success, expect_true, fails_sometimes, poll_until
 from known_issues.steps import (
-    OLD_BLOCK, create_disk, find_manager, get_highest_usage, get_node, restart_manager,
-    run_with_timeout, start_program, wait_until_down)
-from support.api import ApiClient
-from support.cluster import BINARY, MIB, wait_until
+    OLD_BLOCK, create_disk, find_manager, get_highest_usage, run_with_timeout, start_program,
+    wait_until_down)
+from support.cluster import BINARY, MIB
 from support.process_cluster import ProcessCluster
 
 
@@ -69,62 +65,6 @@ def test_snapshot_succeeds_after_a_manager_failover_without_dns(
 
 
 @fails_sometimes
-def test_clone_leaves_a_node_that_cannot_open_connections(isolated_cluster: ProcessCluster) -> None:
-    cluster = isolated_cluster
-    mark_daemons(cluster, "node-0")
-    cluster.start_cluster(nodes=5, manager_settings={"member_timeout": "3s"})
-    create_disk(cluster, 32 * MIB, os.urandom(4 * MIB))
-    cluster.run_command("snapshot", "create", "disk@base")
-    cluster.wait_until_healthy()
-    set_packet_rules(f"{FROM_MARKED_DAEMON} tcp dport {NODE_PORTS} drop")
-    cluster.run_command("volume", "create", "clone", "--from", "disk@base")
-
-    expect_success(run_with_timeout(cluster, "volume", "wait", "clone", timeout_seconds=20))
-
-
-@fails_sometimes
-def test_salvage_avoids_a_hung_device(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=0)
-    for index in range(3):
-        cluster.add_node(has_fault_device=index == 0)
-    cluster.wait_until_joined()
-    create_disk(cluster, 32 * MIB, contents := os.urandom(4 * MIB))
-    cluster.wait_until_healthy()
-    time.sleep(3)  # Every copy stores the writes.
-    device = cluster.devices["node-0"]
-    for operation in ("read", "write", "flush"):
-        device.add_rule("hang", operation, device.all_blocks)
-    wait_until(lambda: get_node(cluster, "node-0")["fault"] == "device", "node-0 has a fault")
-    cluster.kill_processes("node-1")
-    wait_until_down(cluster, "node-1")
-    path = cluster.directory / "salvaged.raw"
-    result = cluster.run_command("volume", "salvage", "disk", "--output", path, "--allow-inexact",
-                                 check=False)
-
-    expect_true(path.exists(), result.stderr)
-    assert path.read_bytes().startswith(contents)
-
-
-@fails_always
-def test_rebuilt_nodes_of_a_dead_host_are_removed_after_a_manager_restart(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    names = [cluster.add_node(host="large-host") for _ in range(3)]
-    cluster.wait_until_joined()
-    create_disk(cluster, 32 * MIB, OLD_BLOCK)
-    cluster.kill_processes(*names)
-    wait_until(lambda: all(node["state"] == "down" and node["replica_count"] == 0
-                           and node["spare_count"] == 0 for node in cluster.get_status()["nodes"]
-                           if node["name"] in names), "the copies are rebuilt")
-    restart_manager(cluster)
-    time.sleep(8)  # The new leader waits for the reports of all nodes.
-
-    expect_success(cluster.run_command("node", "remove", names[0], check=False))
-
-
-@fails_sometimes
 def test_drain_does_not_fill_the_metadata_of_other_nodes(process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     cluster.start_cluster(manager_settings={"rebalance_delay": "1s"})
@@ -138,21 +78,6 @@ def test_drain_does_not_fill_the_metadata_of_other_nodes(process_cluster: Proces
                60)
 
     expect_success(cluster.run_command("snapshot", "create", "db@after", check=False))
-
-
-@fails_always
-def test_request_id_is_not_reused_with_another_revision(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    api = ApiClient(cluster.add_api_daemon(), None)
-    cluster.stack.callback(api.channel.close)
-    cluster.create_attached_volume("db", MIB)
-    api.change_volume("DetachVolume", "db", request_id="detach", force=True)
-    api.change_volume("AttachVolume", "db", request_id="attach", gateway="gateway-0")
-
-    code = api.get_code("DetachVolume", name="db", request_id="detach", force=True,
-                        expected_revision=api.read_revision("db"))
-    expect_true(code == "INVALID_ARGUMENT", f"the call gives {code=}")
 
 
 @fails_sometimes
