@@ -3,11 +3,9 @@
 
 import pytest
 
-from known_issues.expectations import (
-    STALL_SECONDS, expect_replies, expect_success, fails_always, fails_sometimes)
+from known_issues.expectations import STALL_SECONDS, expect_replies, expect_success, fails_always
 from known_issues.steps import (
-    BLOCK_BYTES, OLD_BLOCK, create_disk, create_volumes, find_manager, restart_manager,
-    run_catalog_restore)
+    BLOCK_BYTES, OLD_BLOCK, create_disk, create_volumes, find_manager, run_catalog_restore)
 from support.catalog_backup import back_up_catalog, run_etcdctl
 from support.cluster import MIB, run_steadydisk
 from support.nbd_client import NbdClient
