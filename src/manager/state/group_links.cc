@@ -1,6 +1,8 @@
 #include "manager/state/group_links.h"
 
 #include <algorithm>
+#include <iterator>
+#include <span>
 
 #include "manager/state/names.h"
 
@@ -18,18 +20,49 @@ bool is_reachable(const ProcessPresence& observer, const NodeState& node) {
 
 bool has_outdated_links(const NodeState& node) { return node.is_down() && !node.relay_time; }
 
-// A node's report omits the peers that it does not ping, so only the assigned observers can show
-// that a node runs which the manager does not hear.
+// A node that runs without the manager has reported its members, if only to an earlier leader.
+bool runs_without_manager(const NodeState& node) {
+  return node.relay_time || node.is_reached_only_by_gateway;
+}
+
+bool is_link_broken(const NodeState& source, const NodeState& target) {
+  return source.is_up() && target.is_up() && !is_reachable(source.presence, target);
+}
+
+// A peer that has just restarted lists `node` only as silent, which refutes nothing.
+bool is_unreachable_from(const ClusterState& state, std::span<const NodeId> peer_ids,
+                         const NodeState& node) {
+  bool has_broken_link = false;
+  for (const NodeId id : peer_ids) {
+    const NodeState& peer = state.get_node(id);
+    if (&peer == &node || !peer.is_up() || !peer.presence.links ||
+        peer.fault == NodeFault::kCannotConnect) {
+      continue;
+    }
+    if (!std::ranges::binary_search(peer.presence.links->silent_node_ids(), node.record.id())) {
+      return false;
+    }
+    has_broken_link |= is_link_broken(peer, node);
+  }
+  return has_broken_link;
+}
+
+// A node's report omits the peers that it does not ping, so only the assigned observers, or
+// else a gateway, can show that a node runs which the manager does not hear.
 bool may_be_running(const ClusterState& state, const NodeState& node) {
-  return !has_outdated_links(node) || std::ranges::any_of(node.observer_ids, [&](NodeId id) {
-    const NodeState& observer = state.get_node(id);
-    return observer.is_up() && !observer.is_late && is_reachable(observer.presence, node);
-  });
+  return !node.is_down() || runs_without_manager(node) ||
+         std::ranges::any_of(node.observer_ids, [&](NodeId id) {
+           const NodeState& observer = state.get_node(id);
+           return observer.is_up() && !observer.is_late && is_reachable(observer.presence, node);
+         });
 }
 
 bool are_connected(const NodeState& first, const NodeState& second) {
-  return !(has_outdated_links(first) && has_outdated_links(second)) &&
-         (has_outdated_links(first) || is_reachable(first.presence, second)) &&
+  // Nothing shows that link. If it is broken, the gateway reports the requests that stall.
+  if (has_outdated_links(first) && has_outdated_links(second)) {
+    return first.is_reached_only_by_gateway && second.is_reached_only_by_gateway;
+  }
+  return (has_outdated_links(first) || is_reachable(first.presence, second)) &&
          (has_outdated_links(second) || is_reachable(second.presence, first));
 }
 
@@ -44,9 +77,8 @@ bool may_vote(const ClusterState& state, const GroupEntry& group,
     return condition != MemberCondition::kLost && condition != MemberCondition::kUnverified;
   }
   const MemberReport* report = group.find_report(voter);
-  // A node that relays its links has reported its members, if only to an earlier leader.
   return node.failure.empty() && may_be_running(state, node) &&
-         (report != nullptr ? report->is_verified : node.relay_time.has_value());
+         (report != nullptr ? report->is_verified : runs_without_manager(node));
 }
 
 }  // namespace
@@ -84,10 +116,11 @@ bool has_reachable_complete_copy(const ClusterState& state, const GroupEntry& gr
       return (observer.is_up() || observer.relay_time) && is_reachable(observer.presence, node);
     };
     return node.liveness == NodeState::Liveness::kUnknown ||
-           (report == nullptr && node.relay_time) ||
+           (report == nullptr && runs_without_manager(node)) ||
            (report != nullptr && report->is_complete && node.failure.empty() &&
-            node.fault == NodeFault::kNone && may_be_running(state, node) &&
-            (node.is_up() || node.relay_time ||
+            node.fault != NodeFault::kDeviceReads && node.fault != NodeFault::kUnreachable &&
+            may_be_running(state, node) &&
+            (node.is_up() || runs_without_manager(node) ||
              std::ranges::any_of(group.record.voters(), reaches_node)));
   };
   return std::ranges::any_of(group.record.voters(), is_source) ||
@@ -124,6 +157,35 @@ std::string describe_broken_links(const ClusterState& state, const GroupEntry& g
   }
   return fmt::format("group {} has no two connected copies: {}", group.record.id(),
                      fmt::join(parts, "; "));
+}
+
+std::optional<std::pair<NodeId, NodeId>> find_broken_voter_link(const ClusterState& state,
+                                                                const GroupHealth& health) {
+  for (const MemberHealth& source : health.voters) {
+    for (const MemberHealth& target : health.voters) {
+      if (source.is_voting() && target.is_voting() &&
+          is_link_broken(state.get_node(source.report->member.node_id),
+                         state.get_node(target.report->member.node_id))) {
+        return std::pair(source.report->member.node_id, target.report->member.node_id);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+int count_reachable_copies(const ClusterState& state, const proto::GroupRecord& group,
+                           const GroupHealth& health) {
+  absl::InlinedVector<NodeId, kReplicaCount> voter_node_ids;
+  std::ranges::transform(group.voters(), std::back_inserter(voter_node_ids),
+                         &proto::MemberRecord::node_id);
+  return static_cast<int>(std::ranges::count_if(health.voters, [&](const MemberHealth& voter) {
+    if (!voter.has_all_data()) {
+      return false;
+    }
+    const NodeState& node = state.get_node(voter.report->member.node_id);
+    return !is_unreachable_from(state, voter_node_ids, node) &&
+           !is_unreachable_from(state, node.observer_ids, node);
+  }));
 }
 
 bool has_broken_link(const ClusterState& state, const ProcessPresence& presence) {

@@ -48,11 +48,19 @@ TEST_F(ChangeCheckerTest, RejectsAnOmittedTrimOnlyIfItReplacedData) {
   EXPECT_EQ(check_answer({{0, 8}}), std::nullopt);
 }
 
-TEST_F(ChangeCheckerTest, AcceptsAnOmittedWriteOnlyIfBothSnapshotsHaveAHole) {
+TEST_F(ChangeCheckerTest, RejectsAnOmittedWriteThatWasTrimmed) {
   history.writes.push_back({{0, 8}, 320, 330, /*is_zeroes=*/true});
-  EXPECT_EQ(check_answer({}), std::nullopt);
+  EXPECT_THAT(check_answer({}), Optional(HasSubstr("omits")));
   history.writes.push_back({{0, 1}, 10, 20});
   EXPECT_THAT(check_answer({}), Optional(HasSubstr("omits")));
+}
+
+TEST_F(ChangeCheckerTest, AcceptsAnUnwrittenHoleOnlyAfterATrim) {
+  history.changes = {{0, 1, {0, 24}, {{0, 24}}, {{0, 8}}}};
+  EXPECT_THAT(check_changes(history), Optional(HasSubstr("unwritten")));
+  history.writes.push_back({{32, 40}, 320, 330, /*is_zeroes=*/true});
+  EXPECT_EQ(check_changes(history), std::nullopt);
+  EXPECT_THAT(check_answer({{0, 24}}), Optional(HasSubstr("unwritten")));
 }
 
 TEST_F(ChangeCheckerTest, RejectsAnAnswerThatContradictsTheContents) {
