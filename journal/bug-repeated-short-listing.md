@@ -33,4 +33,5 @@ After a prune, the catalog no longer has a backup's number, so `verify` could no
 job, and only warned. The job now writes a copy of the commit to `confirmations/ID`. If a GET finds the copy and then no
 commit, the backup is damaged. A prune deletes the copy before the commit. It costs one PUT for each group backup, and one
 listing for each commit that a prune examines. Backups of 0.3.0 have no copy. Test:
+`test_verify_reports_a_group_commit_that_is_lost_after_a_prune` and
 `AttemptTest.VerificationReportsALostCommitByItsConfirmationUntilAPruneDeletesThat`.

@@ -94,7 +94,7 @@ Result<bool> is_confirmed_commit_lost(ObjectStore& store, const std::string& com
         if (exists && *is_confirmed) {
           return make_error(ErrorCode::kUnavailable, "a listing has omitted {}, which exists", key);
         }
-        return is_confirmed;
+        return *is_confirmed;
       });
 }
 

@@ -95,3 +95,19 @@ def test_prune_succeeds_after_a_repository_without_backups_is_emptied(
         create_backup(cluster, f"db@{snapshot}")
 
     expect_success(run_backup_command(cluster, "prune", "db", "--keep", 1, check=False))
+
+
+def test_verify_reports_a_group_commit_that_is_lost_after_a_prune(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    start_backup_cluster(cluster)
+    path = add_directory_repository(cluster, cluster.directory / "repository")
+    create_volumes(cluster, 2, MIB, *GROUP)
+    create_backup(cluster, *GROUP, "monday")
+    (commit,) = path.glob("groups/*")
+    create_backup(cluster, *GROUP, "tuesday")
+    run_backup_command(cluster, "prune")
+    commit.unlink()
+
+    result = run_backup_command(cluster, "verify", check=False)
+    assert result.returncode != 0 and "is not committed" in result.stderr
