@@ -23,7 +23,6 @@ from support.cluster import (
     MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, connect_new_client, wait_until)
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
-from support.s3 import enter_network_namespace
 from support.tls import NBD_OPTION_MAGIC
 
 NBD_OPT_INFO = 6
@@ -147,9 +146,8 @@ def test_snapshot_deletion_respects_a_reader_on_a_silent_gateway(
 
 
 def test_status_reports_a_stalled_read_at_the_destination_of_a_migration(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.resource_stack.enter_context(enter_network_namespace())
+        isolated_cluster: ProcessCluster) -> None:
+    cluster = isolated_cluster
     mark_daemons(cluster, "gateway-1")
     cluster.start_cluster(nodes=3, gateways=2)
     create_disk(cluster, MIB, OLD_BLOCK)
@@ -163,9 +161,8 @@ def test_status_reports_a_stalled_read_at_the_destination_of_a_migration(
                 "health is ok, although a read has waited for 10 s")
 
 
-def test_status_reports_a_stalled_read_of_a_snapshot(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.resource_stack.enter_context(enter_network_namespace())
+def test_status_reports_a_stalled_read_of_a_snapshot(isolated_cluster: ProcessCluster) -> None:
+    cluster = isolated_cluster
     mark_daemons(cluster, "gateway-1")
     cluster.start_cluster(nodes=3, gateways=2)
     create_disk(cluster, MIB, OLD_BLOCK)
@@ -181,9 +178,8 @@ def test_status_reports_a_stalled_read_of_a_snapshot(process_cluster: ProcessClu
     assert cluster.get_status()["health"] != "ok"
 
 
-def test_reads_share_a_slow_gateway_link(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.resource_stack.enter_context(enter_network_namespace())
+def test_reads_share_a_slow_gateway_link(isolated_cluster: ProcessCluster) -> None:
+    cluster = isolated_cluster
     create_slow_link("100mbit")
     set_packet_rules(mark_rule := f"{FROM_MARKED_DAEMON} tcp dport {NODE_PORTS} ct mark set 1")
     mark_daemons(cluster, "gateway-0")

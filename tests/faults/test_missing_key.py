@@ -1,6 +1,5 @@
 """A gateway that lacks the key of one volume."""
 
-from known_issues.conftest import isolated_cluster  # noqa: F401
 from known_issues.steps import OLD_BLOCK, create_volumes, restart_manager
 from known_issues.test_keys import cluster, expect_saved_block, vault  # noqa: F401
 from support.cluster import MIB
