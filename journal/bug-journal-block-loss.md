@@ -71,5 +71,5 @@ Stores below version 5 keep the bug. Two destroyed blocks of one record still co
 - On a store below about 150 MiB, an inline record above half the ring wrapped as two writes, and each could lose a block. Such a record is no
   longer inline (`JournalDamageTest.WriteOfHalfTheRingCanLoseABlockOfEachDeviceWrite`). A record of metadata alone can still be that large.
 - The ring's reset had up to 128 writes in flight, but a start tolerates only 32 unreadable blocks. It now has 16. An independent tester (a model) had meanwhile stopped three nodes with 16 GiB devices for good that way;
-  its script passes with the fix.
+  its script passes with the fix, and so does `LargeJournalTest.RecoveryHasFewUnflushedWrites`.
 - A checkpoint page that failed only its first reads made the store refuse to open. The log is now replayed once more. This has no test.

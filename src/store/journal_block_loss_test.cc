@@ -302,6 +302,31 @@ TEST_F(JournalDamageTest, PowerLossesDuringRecoveryCanDamageAdjacentBlocks) {
   EXPECT_EQ(store->get_node_metadata().size(), 10);
 }
 
+class LargeJournalTest : public StoreFixture {
+ protected:
+  LargeJournalTest() : StoreFixture(uint64_t{16} << 30) {}
+};
+
+// Each unflushed write can leave an unreadable block, and a start tolerates 32 of those.
+TEST_F(LargeJournalTest, RecoveryHasFewUnflushedWrites) {
+  raise_format_version();
+  crash_store();
+  const uint64_t initial_bytes = disk.get_statistics().written_bytes;
+  SimulatedDisk::Statistics flushed = disk.get_statistics();
+  uint64_t max_unflushed_count = 0;
+  start_opening();
+  ASSERT_TRUE(world.run_until([&] {
+    const SimulatedDisk::Statistics& current = disk.get_statistics();
+    max_unflushed_count = std::max(max_unflushed_count, current.write_count - flushed.write_count);
+    if (current.flush_count > flushed.flush_count) {
+      flushed = current;
+    }
+    return store != nullptr;
+  }));
+  ASSERT_GE(disk.get_statistics().written_bytes - initial_bytes, 128 << 20);
+  EXPECT_LE(max_unflushed_count, 32);
+}
+
 class UnfinalizedJournalDamageTest : public BlockLossFixture {
  protected:
   void SetUp() override {
