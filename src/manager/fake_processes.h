@@ -24,6 +24,7 @@ struct FakeGroups {
   bool is_rebuild_paused = false;
   bool is_commit_paused = false;
   bool is_spare_creation_ignored = false;
+  bool are_reverts_instant = false;  // Otherwise they never end.
 };
 
 struct FakeStore {
@@ -44,6 +45,9 @@ struct FakeStore {
   uint32_t recovering_member_count = 0;
   bool refuses_creations = false;
   bool is_device_unreadable = false;
+  uint64_t device_delay_us = 0;
+  bool is_journal_advancing = false;
+  uint64_t journal_sequence = 0;
   bool pings_only_assigned_peers = false;
   std::set<NodeId> unreachable_node_ids;  // It reports them, and they answer no requested ping.
   bool ignores_ping_requests = false;
@@ -175,7 +179,7 @@ class FakeNode {
     const Membership& membership = groups_.states[report.group_id()].head.membership;
     const auto get_fields = [&] {
       return std::tuple(report.is_verified(), report.is_primary(), report.is_complete(),
-                        report.membership_version(), report.used_bytes());
+                        report.membership_version(), report.used_bytes(), report.revert_grant());
     };
     const auto previous_fields = get_fields();
     const bool is_voter = contains_member(membership.voters, report.member_id());
@@ -186,6 +190,11 @@ class FakeNode {
       report.set_membership_version(membership.get_version());
       report.set_is_complete(report.is_complete() ||
                              !(groups_.is_rebuild_paused || store_.is_fill_stalled));
+    }
+    if (const Fence& fence = groups_.states[report.group_id()].head.fence;
+        fence.revert_epoch && groups_.are_reverts_instant) {
+      report.set_revert_grant(fence.attachment.grant);
+      report.set_revert_cursor(kBlocksPerGroup);
     }
     report.set_used_bytes(report.is_complete() ? groups_.used_bytes[report.group_id()] : 0);
     return report.is_deleted() || get_fields() != previous_fields;
@@ -219,6 +228,9 @@ class FakeNode {
     proto::NodeHeartbeat& heartbeat = *message.mutable_node_heartbeat();
     heartbeat.mutable_statistics()->set_recovering_member_count(store_.recovering_member_count);
     heartbeat.mutable_statistics()->set_is_device_unreadable(store_.is_device_unreadable);
+    heartbeat.mutable_statistics()->set_device_delay_us(store_.device_delay_us);
+    store_.journal_sequence += store_.is_journal_advancing ? 1 : 0;
+    heartbeat.mutable_mark()->set_journal_sequence(store_.journal_sequence);
     proto::LinkReport& links = *heartbeat.mutable_links();
     for (const NodeId id : store_.unreachable_node_ids) {
       if (!store_.pings_only_assigned_peers ||

@@ -167,6 +167,9 @@ std::span<const std::byte> Stream::decrypt_input(std::span<const std::byte> inpu
   while (state_ == State::kOpen && !is_paused_ && handlers_.on_data && !input.empty()) {
     const Result<size_t> size = session_->decrypt_record(input, plaintext);
     if (!size) {
+      if (size.error().code == ErrorCode::kUnavailable) {
+        send_close_notify();  // The answer to the peer's.
+      }
       fail_stream(size.error());
     } else if (*size > 0) {
       handlers_.on_data(std::span(plaintext).first(*size));
@@ -272,9 +275,10 @@ void Stream::flush_plaintext() {
 }
 
 void Stream::close_if_revoked() {
-  if (state_ == State::kOpen && context_.credential->is_revoked(get_peer())) {
+  if (state_ == State::kOpen && !session_->is_peer_trusted(*context_.credential)) {
     fail_stream({ErrorCode::kPermissionDenied,
-                 fmt::format("the certificate of {} is revoked", get_peer().format_identity())});
+                 fmt::format("the certificate of {} is revoked, or its authority has been removed",
+                             get_peer().format_identity())});
   }
 }
 

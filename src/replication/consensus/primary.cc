@@ -36,6 +36,14 @@ bool is_update_pending(const ReplicaLog& log, const SnapshotUpdate& update) {
   return false;
 }
 
+// Such a write frees as many slots as it takes, and its volume is unusable until the revert ends.
+bool is_replacing_revert_write(const MemberContext& context, const Mutation& mutation) {
+  return mutation.kind == Mutation::Kind::kWrite && context.log.get_head().is_reverting() &&
+         !context.stored.is_trim_retaining(mutation.blocks) &&
+         context.stored.list_allocated_blocks(mutation.blocks, context.log.get_applied_index())
+             .contains_all({{mutation.blocks.first, mutation.blocks.get_end()}});
+}
+
 }  // namespace
 
 Primary::Primary(MemberContext& context, Term term, Duration election_duration)
@@ -207,7 +215,8 @@ std::optional<Reason> Primary::append_mutation(Mutation&& mutation) {
     count_rare_path<"replication.uncommitted_limit_reached">();
     return busy_reason;
   }
-  if (!(is_mutation_admissible(mutation, level) || is_shrinking_trim(context_, mutation)) ||
+  if (!(is_mutation_admissible(mutation, level) || is_shrinking_trim(context_, mutation) ||
+        (level < SpaceLevel::kCritical && is_replacing_revert_write(context_, mutation))) ||
       !append_operation(std::move(mutation))) {
     count_rare_path<"replication.write_refused_for_space">();
     return context_.node.get_time() < context_.node.space_wait_deadline ? busy_reason
@@ -540,7 +549,8 @@ void Primary::release_cached_entries() {
 }
 
 void Primary::update_tick_timer() {
-  if (std::ranges::none_of(streams_, &AppendStream::needs_tick)) {
+  if (std::ranges::none_of(streams_, &AppendStream::needs_tick) && !local_delay_.is_measuring() &&
+      context_.log.get_durable_index() >= context_.log.get_commit_index()) {
     tick_timer_.cancel();
   } else if (!tick_timer_.is_pending()) {
     tick_timer_.start(kTickInterval, [this] { handle_tick(); });
@@ -550,6 +560,8 @@ void Primary::update_tick_timer() {
 void Primary::handle_tick() {
   advance_commit_index();
   std::ranges::for_each(streams_, &AppendStream::handle_tick);
+  local_delay_.record_indexes(context_.log.get_durable_index(), context_.log.get_commit_index(),
+                              context_.node.get_time());
   update_tick_timer();
   context_.on_change();
 }
@@ -565,6 +577,19 @@ std::vector<MemberId> Primary::list_lagging_members() const {
   std::vector<MemberId> member_ids;
   for (const AppendStream& stream : streams_) {
     if (stream.is_lagging()) {
+      member_ids.push_back(stream.get_backup().id);
+    }
+  }
+  return member_ids;
+}
+
+std::vector<MemberId> Primary::list_delayed_members() const {
+  std::vector<MemberId> member_ids;
+  if (local_delay_.is_delayed()) {
+    member_ids.push_back(context_.self.id);
+  }
+  for (const AppendStream& stream : streams_) {
+    if (stream.is_delayed()) {
       member_ids.push_back(stream.get_backup().id);
     }
   }
