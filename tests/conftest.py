@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import resource
 import shutil
+from typing import Iterator
 
 import pytest
 
@@ -10,6 +12,7 @@ pytest.register_assert_rewrite("support")
 
 from support.cluster import Cluster, run_steadydisk  # noqa: E402
 from support.process_cluster import ProcessCluster  # noqa: E402
+from support.s3 import enter_network_namespace  # noqa: E402
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -62,3 +65,18 @@ def shared_cluster(tmp_path_factory):
         initial_pids = cluster.get_pids()
         yield cluster
         assert cluster.get_pids() == initial_pids
+
+
+@pytest.fixture
+def isolated_cluster(process_cluster: ProcessCluster) -> ProcessCluster:
+    """A cluster that is not yet started. It and the test have their own network namespace."""
+    process_cluster.resource_stack.enter_context(enter_network_namespace())
+    return process_cluster
+
+
+@pytest.fixture
+def raise_file_limit() -> Iterator[None]:
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+    yield
+    resource.setrlimit(resource.RLIMIT_NOFILE, limits)

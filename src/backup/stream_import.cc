@@ -73,10 +73,14 @@ class ImportSession {
     // one write here. Without a checked offset, the import therefore starts again from the base.
     const uint64_t resumed_offset =
         state_.checked_offset() == state_.applied_offset() ? state_.applied_offset() : 0;
-    const Result<> result = count_added_bytes(is_resumed)
-                                .and_then([&](uint64_t added_bytes) {
-                                  return start_writes(resumed_offset, added_bytes);
-                                })
+    const Result<> started = count_added_bytes(is_resumed).and_then([&](uint64_t added_bytes) {
+      return start_writes(resumed_offset, added_bytes);
+    });
+    if (!started && started.error().code == ErrorCode::kNoSpace && !is_resumed &&
+        !discards_changes_) {
+      return make_refusal_error(started.error(), cancel_import(state_.has_created_volume()));
+    }
+    const Result<> result = started
                                 .and_then([&] {
                                   return (is_resumed || discards_changes_) && resumed_offset == 0
                                              ? restore_base(client_, get_pair())
@@ -230,7 +234,7 @@ class ImportSession {
   // frees the changes since the base only if no later snapshot holds them. A resumed import has
   // been admitted, and its own writes are among those changes.
   Result<uint64_t> count_added_bytes(bool is_resumed) {
-    if (!count_range_bytes_) {
+    if (data_bytes_ == 0 && !count_range_bytes_) {
       return 0;
     }
     uint64_t added_bytes = data_bytes_;
@@ -243,7 +247,7 @@ class ImportSession {
       added_bytes -= is_data ? std::min(added_bytes, bytes.end - bytes.begin) : 0;
       return Result<>();
     };
-    return visit_candidates(client_, get_pair(), add_range)
+    return (count_range_bytes_ ? visit_candidates(client_, get_pair(), add_range) : Result<>())
         .and_then([&] {
           return !is_resumed && newest_snapshot_ != state_.base_snapshot()
                      ? Result<>()

@@ -26,7 +26,7 @@ struct ImportTarget {
   std::string consistency_group;  // Of a volume that the import creates.
   bool discards_changes = false;  // Restores the base of a modified volume, instead of failing.
   uint64_t data_bytes = 0;        // That the records have, if it is known.
-  // The same within each of ascending ranges. If it is set, the import's space is estimated.
+  // The same within each of ascending ranges. With `discards_changes`, the space estimate needs it.
   std::function<Result<uint64_t>(Interval bytes)> count_range_bytes;
   std::string newest_snapshot;  // For that estimate. Empty if the volume has none.
 };

@@ -21,13 +21,14 @@ inline constexpr std::string_view kManagerKeyBegin = "steadydisk/manager/";
 inline constexpr const char* kManagerKeyEnd = "steadydisk/manager0";
 inline constexpr const char* kRecordKeyBegin = "steadydisk/catalog/";
 inline constexpr const char* kRecordKeyEnd = "steadydisk/catalog0";
+inline constexpr std::string_view kNodeKeyBegin = "steadydisk/catalog/node/";
 
 // A record's key is kRecordKeyBegin, its kind, a slash and its identity.
 inline std::string make_key(const proto::ClusterRecord& /*record*/) {
   return fmt::format("{}cluster/", kRecordKeyBegin);
 }
 inline std::string make_key(const proto::NodeRecord& record) {
-  return fmt::format("{}node/{}", kRecordKeyBegin, record.id());
+  return fmt::format("{}{}", kNodeKeyBegin, record.id());
 }
 inline std::string make_key(const proto::GatewayRecord& record) {
   return fmt::format("{}gateway/{}", kRecordKeyBegin, record.name());

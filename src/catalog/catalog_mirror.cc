@@ -23,10 +23,12 @@ std::string get_end_key() { return std::string(kLeaderKey) + '\0'; }
 
 }  // namespace
 
-CatalogMirror::CatalogMirror(EventLoop& loop, KeyValueStore& store, Callback<bool> on_update)
+CatalogMirror::CatalogMirror(EventLoop& loop, KeyValueStore& store, Callback<bool> on_update,
+                             Callback<const proto::NodeRecord&> on_node_record)
     : loop_(loop),
       store_(store),
       on_update_(std::move(on_update)),
+      on_node_record_(std::move(on_node_record)),
       retry_timer_(loop),
       stall_timer_(loop) {
   unread_ranges_.push_back({kLeaderKey, get_end_key()});
@@ -132,6 +134,11 @@ bool CatalogMirror::apply_change(KeyValueStore::Change change, KeyValueStore::Re
   }
   verification_.reset();
   if (change.value) {
+    if (on_node_record_ && change.key.starts_with(kNodeKeyBegin)) {
+      if (proto::NodeRecord node; node.ParseFromString(*change.value)) {
+        on_node_record_(node);
+      }
+    }
     records_.insert_or_assign(std::move(change.key), std::move(*change.value));
   } else {
     records_.erase(change.key);

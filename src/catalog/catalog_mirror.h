@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "catalog/catalog.pb.h"
 #include "io/event_loop.h"
 #include "io/key_value_store.h"
 
@@ -24,7 +25,9 @@ class CatalogMirror {
  public:
   // `on_update` is called after each update of a consistent copy, and when the copy is discarded.
   // Its argument is false if only the leader key has changed. It may destroy the mirror.
-  CatalogMirror(EventLoop& loop, KeyValueStore& store, Callback<bool> on_update);
+  // `on_node_record` is optional, and gets each node record as it is read or changed.
+  CatalogMirror(EventLoop& loop, KeyValueStore& store, Callback<bool> on_update,
+                Callback<const proto::NodeRecord&> on_node_record = nullptr);
 
   // Null unless the records are those of the moment at which the leader key had this value.
   const KeyValueStore::Item* get_leader_key() const;
@@ -66,6 +69,7 @@ class CatalogMirror {
   EventLoop& loop_;
   KeyValueStore& store_;
   Callback<bool> on_update_;
+  Callback<const proto::NodeRecord&> on_node_record_;
   EncodedCatalog records_;
   KeyValueStore::Item leader_key_;
   std::deque<KeyRange> unread_ranges_;

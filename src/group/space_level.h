@@ -33,6 +33,9 @@ inline const char* get_resource_name(SpaceResource resource) {
 // A clone's copy pauses while this much of any resource is in use, so that it never causes the
 // refusal of a snapshot or a write.
 inline constexpr double kMaxUsedFractionForCopy = 0.85;
+// From this fraction on, a revert appends no write that adds data, so that the rest remains for
+// the other volumes. It is the limit of imports, whose reverts must still fit.
+inline constexpr double kMaxUsedFractionForRevert = 0.9;
 
 // Whether a primary may append `mutation` while a voter's store is at `level`.
 inline bool is_mutation_admissible(const Mutation& mutation, SpaceLevel level) {

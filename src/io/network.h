@@ -90,6 +90,8 @@ class Network {
   virtual std::unique_ptr<Connection> connect_to_manager(const std::string& address) {
     return connect(address);
   }
+  // Resolves the host name in the background, so that a later connect() needs no name server.
+  virtual void prefetch_address(const std::string& /*address*/) {}
   virtual Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) = 0;
 

@@ -17,6 +17,7 @@ class ProfiledNetwork final : public Network {
   void set_profile(const NetworkProfile& profile);
 
   std::unique_ptr<Connection> connect(const std::string& address) override;
+  void prefetch_address(const std::string& address) override { network_.prefetch_address(address); }
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
 

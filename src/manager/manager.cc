@@ -42,7 +42,13 @@ void Manager::start_campaign() {
   create_writer();
   mirror_ = std::make_unique<CatalogMirror>(
       runtime_.loop, store_,
-      [this](bool are_records_changed) { handle_mirror_update(are_records_changed); });
+      [this](bool are_records_changed) { handle_mirror_update(are_records_changed); },
+      // The failure that ends the leader can also end DNS.
+      [this](const proto::NodeRecord& node) {
+        if (!node.is_replaced()) {
+          runtime_.network.prefetch_address(node.address());
+        }
+      });
   election_->start_campaign(
       [this](const Leadership& leadership) { handle_election(leadership); },
       [this](const KeyValueStore::Item& key, bool is_silent) { handle_poll(key, is_silent); });

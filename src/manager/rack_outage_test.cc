@@ -120,6 +120,17 @@ TEST_F(RackOutageTest, RelabeledSpareExposesItsGroupUntilItsRemovalHasCommitted)
   EXPECT_EQ(get_status().missing_spare_count(), 0);
 }
 
+TEST_F(RackOutageTest, UnfilledSubstitutesLeaveASharedRackOnceAThirdRackWorks) {
+  groups_.is_rebuild_paused = true;
+  stop_rack_0();
+  add_node(3);
+  world_.run_for(60s);
+  EXPECT_EQ(get_status().rack_exposed_group_count(), 0);
+  EXPECT_TRUE(are_fills_deferred());
+  start_rack_0();
+  EXPECT_TRUE(wait_for_health("ok"));
+}
+
 TEST_F(RackOutageTest, OneHostIsRebuiltAtOnce) {
   groups_.is_rebuild_paused = true;
   kill_node(0);

@@ -82,6 +82,21 @@ TEST_F(WaitingRequestTest, AttachCancelsTheRevertOfItsWholeGroup) {
   EXPECT_EQ(get_volume(1).state(), "attached");
 }
 
+TEST_F(WaitingRequestTest, ResizeCancelsTheRevert) {
+  start_waiting_revert();
+  start_background_request("resize_volume { name: 'v1' size_bytes: 17179869184 }");
+  resume_quorum();
+  EXPECT_THAT(failures_[1], HasSubstr("has cancelled the revert"));
+}
+
+TEST_F(WaitingRequestTest, TargetOfTheRevertCannotBeDeleted) {
+  start_waiting_revert();
+  EXPECT_THAT(get_failure("delete_snapshots { names { volume: 'v0' snapshot: 'a' } }"),
+              HasSubstr("is the target of a revert"));
+  resume_quorum();
+  EXPECT_EQ(failures_.at(1), "");
+}
+
 TEST_F(WaitingRequestTest, RevertDoesNotReplaceALaterOne) {
   start_waiting_revert();
   EXPECT_EQ(get_failure("revert_volumes { names { volume: 'v1' snapshot: 'b' } }"), "");

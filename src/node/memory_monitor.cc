@@ -6,6 +6,8 @@ namespace steadydisk {
 namespace {
 
 constexpr Duration kSampleInterval = 100ms;
+// Under overload, commits release buffers far more often, and a takeover would not help.
+constexpr uint64_t kStallSampleCount = 1s / kSampleInterval;
 // For code, free buffers and connections.
 constexpr uint64_t kBaseBytes = uint64_t{112} << 20;
 // The store's backlog, and the uncommitted data that may wait for one peer.
@@ -23,8 +25,8 @@ uint64_t MemoryMonitor::get_process_bytes(const NodeOptions& options) {
 }
 
 MemoryMonitor::MemoryMonitor(EventLoop& loop, const NodeOptions& options, BlockStore& store,
-                             NodeTransport& transport)
-    : options_(options), store_(store), transport_(transport), timer_(loop) {
+                             NodeTransport& transport, ReplicaSet& replicas)
+    : options_(options), store_(store), transport_(transport), replicas_(replicas), timer_(loop) {
   if (options.read_resident_bytes != nullptr) {
     sample_memory();
   }
@@ -40,12 +42,16 @@ void MemoryMonitor::sample_memory() {
   store_.record_resident_bytes(options_.read_resident_bytes());
   // The replies to a client that has stopped reading would keep all others waiting.
   if (are_buffers_exhausted()) {
+    ++exhausted_sample_count_;
     transport_.close_stalled_channel();
+  } else {
+    exhausted_sample_count_ = 0;
   }
 }
 
 bool MemoryMonitor::admit_message(ChannelId channel, const Message& message) {
   if (!are_buffers_exhausted()) {
+    exhausted_sample_count_ = 0;
     return true;
   }
   const auto reject = [&](const RequestHeader& header, Rejection::Reason reason) {
@@ -59,9 +65,17 @@ bool MemoryMonitor::admit_message(ChannelId channel, const Message& message) {
   }
   const auto* request = std::get_if<CommitRequest>(&message);
   const auto* mutation = request != nullptr ? std::get_if<Mutation>(&request->operation) : nullptr;
+  if (mutation == nullptr || mutation->data.empty()) {
+    return true;
+  }
+  if (Replica* replica = replicas_.find_replica(request->header.member_id);
+      exhausted_sample_count_ >= kStallSampleCount && replica != nullptr &&
+      replica->get_group_id() == request->header.group_id) {
+    replica->refuse_write(channel, *request);
+    return false;
+  }
   // Only the primary knows when kBusy is safe for a write: see Primary::handle_request().
-  return mutation == nullptr || mutation->data.empty() ||
-         reject(request->header, Rejection::Reason::kUnavailable);
+  return reject(request->header, Rejection::Reason::kUnavailable);
 }
 
 }  // namespace steadydisk

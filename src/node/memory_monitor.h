@@ -2,6 +2,7 @@
 
 #include "node/node_options.h"
 #include "node/node_transport.h"
+#include "node/replica_set.h"
 
 namespace steadydisk {
 
@@ -14,7 +15,7 @@ class MemoryMonitor {
 
   // The referents must outlive the monitor.
   MemoryMonitor(EventLoop& loop, const NodeOptions& options, BlockStore& store,
-                NodeTransport& transport);
+                NodeTransport& transport, ReplicaSet& replicas);
 
   // Rejects a client's read or write, and returns false, while the buffers are at their limit.
   // Messages of peers are always admitted, because they commit entries and so release buffers.
@@ -27,6 +28,8 @@ class MemoryMonitor {
   const NodeOptions& options_;
   BlockStore& store_;
   NodeTransport& transport_;
+  ReplicaSet& replicas_;
+  uint64_t exhausted_sample_count_ = 0;  // Since the buffers were last seen below their limit.
   Timer timer_;
 };
 

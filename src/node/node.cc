@@ -62,7 +62,7 @@ struct Node::Services {
                     return session && session->is_waiting_as_copy() ? std::vector<std::string>()
                                                                     : list_peer_addresses(identity);
                   }),
-        memory_monitor(node.runtime_.loop, node.options_, *node.store_, transport) {
+        memory_monitor(node.runtime_.loop, node.options_, *node.store_, transport, replicas) {
     context.may_have_former_disk = identity.cluster_version > kPreviousVersion;
     if (!identity.is_copy(node.options_.file_identity)) {
       replicas.start_replicas({identity.start_count, node.store_->get_journal_sequence()});

@@ -78,17 +78,18 @@ void NodeTransport::deliver_message(ChannelId channel, Message&& message) {
 }
 
 void NodeTransport::announce_space_level() {
-  SpaceLevel level = store_.get_space_level();
+  const SpaceLevel level = store_.get_space_level();
+  SpaceNotice notice{level, level == SpaceLevel::kAvailable
+                                ? store_.find_resource_above(kMaxUsedFractionForRevert)
+                                : store_.get_scarcest_resource()};
   // Space is consumed by messages, but freed in the background.
-  if (level != SpaceLevel::kAvailable && !space_timer_.is_pending()) {
+  if (notice != SpaceNotice{} && !space_timer_.is_pending()) {
     space_timer_.start(kSpacePollInterval, [this] { announce_space_level(); });
   }
   // Primaries ignore the level of a backup that lags, but it cannot lag while they refuse writes.
-  if (level != SpaceLevel::kAvailable && store_.get_statistics().is_device_unreadable) {
-    level = SpaceLevel::kAvailable;
+  if (notice != SpaceNotice{} && store_.get_statistics().is_device_unreadable) {
+    notice = {};
   }
-  const SpaceNotice notice{level, level == SpaceLevel::kAvailable ? SpaceResource::kUnknown
-                                                                  : store_.get_scarcest_resource()};
   if (std::exchange(announced_space_, notice) != notice) {
     for (const ChannelId channel : peer_channels_) {
       channels_.at(channel)->channel->send(notice);
@@ -237,6 +238,11 @@ bool NodeTransport::has_send_capacity(NodeId node_id) const {
          peer->foreground.dialer->get_queued_bytes() < kMaxQueuedPeerBytes ||
          // The next send replaces the connection.
          is_link_silent(peer->foreground);
+}
+
+bool NodeTransport::has_peer_space_for_revert(NodeId node_id) const {
+  const auto* peer = find_peer(node_id);
+  return peer == nullptr || peer->foreground.peer_space == SpaceNotice{};
 }
 
 SpaceLevel NodeTransport::get_peer_space_level(NodeId node_id) const {

@@ -178,6 +178,20 @@ bool Replica::is_fenced(const CommitRequest& request) const {
          request.attachment < current.attachment;
 }
 
+bool Replica::exceeds_term_lead(const CommitRequest& request) const {
+  return std::max(request.header.watermark.term, request.replaced_term) >
+         context_.get_promised_term() + kMaxTermLead;
+}
+
+void Replica::refuse_write(ChannelId channel, const CommitRequest& request) {
+  if (!primary_ && context_.log.get_last_index() > context_.log.get_commit_index() &&
+      !is_fenced(request) && !exceeds_term_lead(request)) {
+    ensure_takeover(request);
+  }
+  context_.reject_request(channel, request.header.request_id, Reason::kUnavailable);
+  update_roles();
+}
+
 void Replica::dispatch_request(ChannelId channel, CommitRequest&& request) {
   const auto reject = [&](Reason reason) {
     context_.reject_request(channel, request.header.request_id, reason);
@@ -188,8 +202,7 @@ void Replica::dispatch_request(ChannelId channel, CommitRequest&& request) {
     reject(Reason::kFenced);
     return;
   }
-  if (std::max(request.header.watermark.term, request.replaced_term) >
-      context_.get_promised_term() + kMaxTermLead) {
+  if (exceeds_term_lead(request)) {
     reject(Reason::kUnavailable);
     return;
   }
@@ -201,22 +214,28 @@ void Replica::dispatch_request(ChannelId channel, CommitRequest&& request) {
     primary_->handle_request(channel, std::move(request));
     return;
   }
-  if (!may_participate() || context_.log.get_head().membership.generation == 0) {
-    reject(Reason::kUnavailable);
+  if (const std::optional<Reason> reason = ensure_takeover(request)) {
+    reject(*reason);
     return;
+  }
+  candidate_->hold_request(channel, std::move(request));
+}
+
+std::optional<Reason> Replica::ensure_takeover(const CommitRequest& request) {
+  if (!may_participate() || context_.log.get_head().membership.generation == 0) {
+    return Reason::kUnavailable;
   }
   if (!candidate_ || !candidate_->is_attempt_running()) {
     if (request.replaced_term == 0 || request.replaced_term < context_.get_promised_term() ||
         must_defer_election()) {
-      reject(Reason::kNotPrimary);
-      return;
+      return Reason::kNotPrimary;
     }
     if (!candidate_) {
       candidate_ = std::make_unique<Candidate>(context_);
     }
     candidate_->start_attempt(request.replaced_term, request.header.watermark, get_vote_floor());
   }
-  candidate_->hold_request(channel, std::move(request));
+  return std::nullopt;
 }
 
 void Replica::handle_message(ChannelId channel, const ReadRequest& request) {

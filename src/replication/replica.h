@@ -68,6 +68,9 @@ class Replica {
   // Suspends filling for `delay`, because the member that this one replaces may return. It replaces
   // an earlier delay.
   void defer_fill(Duration delay);
+  // Rejects a write for which the node has no buffers. Only a commit releases the buffers of the
+  // log's tail, so a member that has one still starts the takeover that `request` asks for.
+  void refuse_write(ChannelId channel, const CommitRequest& request);
 
   // `channel` is the connection that carried the message. A message for a spare is dropped.
   template <typename MessageType>
@@ -109,7 +112,10 @@ class Replica {
                           LogIndex applied_index);
   void send_reply_after_sync(ChannelId channel, Message reply);
   bool is_fenced(const CommitRequest& request) const;
+  bool exceeds_term_lead(const CommitRequest& request) const;
   void dispatch_request(ChannelId channel, CommitRequest&& request);
+  // Starts an attempt to take over if `request` asks for one. Returns why none runs.
+  std::optional<Rejection::Reason> ensure_takeover(const CommitRequest& request);
   // Returns false, having refused the request, unless the member follows the sender in `term`.
   bool follow_primary(ChannelId channel, const PeerHeader& header, Term term, uint32_t stream_id);
   // Promises a higher term, which ends the current role.

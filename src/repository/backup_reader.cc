@@ -87,6 +87,11 @@ std::unique_ptr<BlockSource> BackupReader::read_contents(Interval blocks) const 
                                        blocks);
 }
 
+Result<uint64_t> BackupReader::count_data_bytes(Interval blocks) const {
+  return LayerReader(lineage_, manifest_.header.id.number, manifest_.layers, blocks)
+      .count_data_bytes(blocks);
+}
+
 std::unique_ptr<BlockSource> BackupReader::read_changes(Interval blocks) const {
   return std::make_unique<LayerReader>(lineage_, manifest_.header.id.number,
                                        std::span(manifest_.layers).last(1), blocks);

@@ -28,6 +28,8 @@ class BackupReader {
 
   // The snapshot's contents within `blocks`. The omitted blocks are zeros.
   std::unique_ptr<BlockSource> read_contents(Interval blocks) const;
+  // The size of those contents. It reads only the packs' indexes.
+  Result<uint64_t> count_data_bytes(Interval blocks) const;
   // The omitted blocks equal those of the snapshot `base_identity`, or zeros if there is none.
   std::unique_ptr<BlockSource> read_changes(Interval blocks) const;
 

@@ -57,6 +57,18 @@ Result<std::optional<BlockRun>> LayerReader::read_run() {
   return std::nullopt;
 }
 
+Result<uint64_t> LayerReader::count_data_bytes(Interval blocks) {
+  uint64_t data_bytes = 0;
+  for (uint64_t next_block = blocks.begin;;) {
+    const Result<std::optional<Interval>> data = find_data({next_block, blocks.end});
+    if (!data || !*data) {
+      return data.map([&](const auto&) { return data_bytes; });
+    }
+    data_bytes += ((*data)->end - (*data)->begin) * kBlockSize;
+    next_block = (*data)->end;
+  }
+}
+
 Result<std::optional<Interval>> LayerReader::find_data(Interval blocks) {
   while (blocks.begin < blocks.end) {
     const Result<Segment> segment = find_segment(blocks);

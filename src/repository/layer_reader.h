@@ -21,6 +21,8 @@ class LayerReader final : public BlockSource {
 
   // The first range of data blocks in `blocks`, if any. It reads only indexes.
   Result<std::optional<Interval>> find_data(Interval blocks);
+  // The size of all those ranges.
+  Result<uint64_t> count_data_bytes(Interval blocks);
 
  private:
   struct Cursor {

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "io/throttled_warning.h"
 #include "uring/ring.h"
+#include "uring/name_cache.h"
 #include "uring/socket.h"
 #include "uring/socket_transfer.h"
 
@@ -276,6 +277,8 @@ std::unique_ptr<Connection> UringNetwork::connect(const std::string& address) {
   socket->connect_to_address(address);
   return std::make_unique<UringConnection>(std::move(socket));
 }
+
+void UringNetwork::prefetch_address(const std::string& address) { find_cached_addresses(address); }
 
 Result<std::unique_ptr<Listener>> UringNetwork::listen(
     const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) {

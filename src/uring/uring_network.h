@@ -19,6 +19,7 @@ class UringNetwork final : public Network {
   explicit UringNetwork(UringEventLoop& loop) : loop_(loop) {}
 
   std::unique_ptr<Connection> connect(const std::string& address) override;
+  void prefetch_address(const std::string& address) override;
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
 

@@ -228,7 +228,8 @@ struct FetchReply {
 // Sent to a peer on connecting and on every change.
 struct SpaceNotice {
   SpaceLevel level = SpaceLevel::kAvailable;
-  SpaceResource resource = SpaceResource::kUnknown;  // The one that determines `level`.
+  // The one that determines `level`. At kAvailable, one that has reached kMaxUsedFractionForRevert.
+  SpaceResource resource = SpaceResource::kUnknown;
 
   STEADYDISK_FIELDS(level)
   STEADYDISK_FIELDS_SINCE(2, resource)

@@ -53,8 +53,21 @@ Result<> import_backup(Attempt& attempt, const backup::Environment& environment,
                        const BackupReader& reader) {
   const repository::SnapshotDescription& snapshot = reader.get_manifest().header.snapshot;
   const backup::StreamHeader header = make_stream_header(snapshot);
-  const backup::ImportTarget target{attempt.get_job().volumes(0).name(),
-                                    attempt.get_job().restore().consistency_group()};
+  const auto record_damage = [&](const Error& error) {
+    if (error.code == ErrorCode::kCorruption) {
+      attempt.result.add_damaged_backup_ids(
+          repository::format_job_id(reader.get_manifest().header.id));
+    }
+    return error;
+  };
+  const Result<uint64_t> total_bytes = reader.count_data_bytes({0, snapshot.get_block_count()});
+  if (!total_bytes) {
+    return tl::unexpected(record_damage(total_bytes.error()));
+  }
+  const backup::ImportTarget target{
+      .volume = attempt.get_job().volumes(0).name(),
+      .consistency_group = attempt.get_job().restore().consistency_group(),
+      .data_bytes = *total_bytes};
   uint64_t data_bytes = 0;
   const auto produce_records = [&](backup::RecordVisitor visitor) {
     const auto visit_run = [&](const repository::BlockRun& run) {
@@ -66,13 +79,7 @@ Result<> import_backup(Attempt& attempt, const backup::Environment& environment,
     };
     const auto contents = reader.read_contents({0, snapshot.get_block_count()});
     repository::ReadAheadSource source(*contents);
-    return repository::consume_runs(source, visit_run).map_error([&](const Error& error) {
-      if (error.code == ErrorCode::kCorruption) {
-        attempt.result.add_damaged_backup_ids(
-            repository::format_job_id(reader.get_manifest().header.id));
-      }
-      return error;
-    });
+    return repository::consume_runs(source, visit_run).map_error(record_damage);
   };
   const Result<uint64_t> imported =
       backup::import_records(environment, header, produce_records, target);

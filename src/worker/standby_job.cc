@@ -36,19 +36,6 @@ Result<std::vector<Layer>> read_layers(const Lineage& lineage, const ImportPlan&
   return layers;
 }
 
-// Reads only the packs' indexes.
-Result<uint64_t> count_data_bytes(repository::LayerReader& reader, Interval blocks) {
-  uint64_t data_bytes = 0;
-  for (uint64_t next_block = blocks.begin;;) {
-    const Result<std::optional<Interval>> data = reader.find_data({next_block, blocks.end});
-    if (!data || !*data) {
-      return data.map([&](const auto&) { return data_bytes; });
-    }
-    data_bytes += ((*data)->end - (*data)->begin) * kBlockSize;
-    next_block = (*data)->end;
-  }
-}
-
 // Applies one backup to one member.
 class MemberUpdate {
  public:
@@ -82,13 +69,13 @@ class MemberUpdate {
     const uint64_t block_count = target_.snapshot.get_block_count();
     repository::LayerReader total_reader = reader;
     repository::LayerReader range_reader = reader;
-    const Result<uint64_t> data_bytes = count_data_bytes(total_reader, {0, block_count});
+    const Result<uint64_t> data_bytes = total_reader.count_data_bytes({0, block_count});
     if (!data_bytes) {
       return tl::unexpected(data_bytes.error());
     }
     const auto& snapshots = job_.volumes(member_index_).snapshots();
     const auto count_range_bytes = [&](Interval bytes) {
-      return count_data_bytes(range_reader, {std::min(bytes.begin / kBlockSize, block_count),
+      return range_reader.count_data_bytes({std::min(bytes.begin / kBlockSize, block_count),
                                              std::min(bytes.end / kBlockSize, block_count)});
     };
     const backup::ImportTarget destination{

@@ -54,34 +54,6 @@ def test_diff_has_a_block_that_was_written_and_then_trimmed(
 
 
 @fails_sometimes
-def test_resent_abort_does_not_make_a_later_fence_fail(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, gateways=2)
-    create_disk(cluster, MIB, OLD_BLOCK)
-    cluster.run_command("volume", "migrate", "disk", "--to", "gateway-1")
-    cluster.signal_process("gateway-0", signal.SIGSTOP)  # The abort waits for it.
-    abort_relay, fence_relay = (Relay(cluster.resource_stack, cluster.manager_addresses[0])
-                                for _ in range(2))
-    start_relayed_command(cluster, abort_relay, "volume", "migrate", "disk", "--abort")
-    time.sleep(1)
-    abort_relay.pause_pattern = b"disk"  # It holds the resend that follows the new election.
-    cluster.signal_process("manager-0", signal.SIGSTOP)
-    time.sleep(3)
-    cluster.signal_process("manager-0", signal.SIGCONT)
-    poll_until(abort_relay.is_paused)
-    cluster.get_status()
-    fence_relay.pause_pattern = b"gateway-0"
-    fence = start_relayed_command(cluster, fence_relay, "gateway", "fence", "gateway-0")
-    poll_until(fence_relay.is_paused)
-    for relay in (abort_relay, fence_relay):
-        relay.resume_forwarding()
-        time.sleep(0.3)
-
-    error = fence.communicate(timeout=TIMEOUT_SECONDS)[1]
-    expect_true("another request" not in error, error)
-
-
-@fails_sometimes
 def test_new_gateway_admits_plain_names_after_an_etcd_pause(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster

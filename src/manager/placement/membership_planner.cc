@@ -316,6 +316,13 @@ proto::GroupRecord MembershipPlanner::plan_move(const proto::GroupRecord& group,
   return swap_voter(group, voter_index, std::move(successor), /*replaced_member_id=*/0);
 }
 
+proto::GroupRecord MembershipPlanner::plan_substitute_move(const proto::GroupRecord& group,
+                                                           int voter_index, NodeId target_id) {
+  const proto::MemberRecord& voter = group.voters(voter_index);
+  return swap_voter(group, voter_index, mark_successor(voter, make_new_member(target_id)),
+                    get_returnable_member_id(voter, /*is_absent=*/false));
+}
+
 proto::GroupRecord MembershipPlanner::plan_move_cancellation(const proto::GroupRecord& group,
                                                              int voter_index) {
   const proto::MemberRecord* original = find_move_original(group, voter_index);

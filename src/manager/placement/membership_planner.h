@@ -27,6 +27,10 @@ class MembershipPlanner {
                                                 bool is_replacement_deferred);
   // Returns the next generation, in which a new member on `target_id` takes over a healthy voter.
   proto::GroupRecord plan_move(const proto::GroupRecord& group, int voter_index, NodeId target_id);
+  // Returns the next generation, in which a new member on `target_id` takes over a substitute that
+  // has not been filled, and makes up for the same absent member.
+  proto::GroupRecord plan_substitute_move(const proto::GroupRecord& group, int voter_index,
+                                          NodeId target_id);
   // Returns the next generation, in which a vacant voter on the failed node replaces the voter that
   // was rebuilt for that node.
   proto::GroupRecord plan_eviction(const proto::GroupRecord& group, int voter_index);

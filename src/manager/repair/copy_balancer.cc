@@ -6,6 +6,7 @@
 #include "manager/registry/health_quorum.h"
 #include "manager/repair/copy_evictor.h"
 #include "manager/repair/group_sample.h"
+#include "manager/state/node_space.h"
 
 namespace steadydisk {
 namespace {
@@ -30,6 +31,8 @@ constexpr double kMinTolerance = 0.02;
 constexpr double kScarceSpaceFraction = 0.8;
 // Above this, a node refuses snapshots and soon writes, so a returned node relieves it at once.
 constexpr double kUrgentFraction = 0.9;
+// Of the limits of metadata and memory. It leaves space for snapshots, which end at 90%.
+constexpr double kMaxAccountFraction = 0.88;
 // A move out of a shared rack stops below that, so that the next move does not undo it.
 constexpr double kMaxFractionForRackMove = 0.7;
 // In multiples of member_timeout: how long a node is slow before it loses its copies.
@@ -42,6 +45,21 @@ bool has_late_or_maintained_voter(const ClusterState& state, const proto::GroupR
     const NodeState& node = state.get_node(voter.node_id());
     return node.is_late || (node.is_in_maintenance() && !node.record.is_draining());
   });
+}
+
+// A move can wait, so unlike a rebuild it must not make its target refuse snapshots for metadata
+// or memory.
+bool has_account_space(const NodeState& node, const PlacementRequest& request) {
+  const auto is_below_limit = [](uint64_t used_bytes, uint64_t limit_bytes) {
+    return static_cast<double>(used_bytes) < kMaxAccountFraction * static_cast<double>(limit_bytes);
+  };
+  const proto::NodeStatistics& statistics = node.statistics;
+  return is_below_limit(get_reserved_metadata_bytes(node) + request.metadata_bytes,
+                        get_metadata_limit_bytes(node, ResourceThreshold::kFull)) &&
+         (statistics.memory_limit_bytes() == 0 ||
+          is_below_limit(
+              statistics.memory_bytes() + (count_uncreated_members(node) + 1) * kReplicaMemoryBytes,
+              statistics.memory_limit_bytes()));
 }
 
 bool holds_substitute(const ClusterState& state, const NodeState& node, const GroupEntry& group) {
@@ -301,7 +319,7 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
          source.used_fraction - target->used_fraction <= min_difference) ||
         (reason == Reason::kSlowNode &&
          target->used_fraction + target->get_fraction(request.copy_bytes) > kScarceSpaceFraction) ||
-        !placement.is_eligible(node, request)) {
+        !placement.is_eligible(node, request) || !has_account_space(node, request)) {
       continue;
     }
     const bool is_suitable =

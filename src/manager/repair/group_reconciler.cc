@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/check.h"
@@ -272,6 +273,9 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
                           ->node_id());
     }
     change_voters(group, std::move(*record));
+    health = assess_group(state_, group);
+  } else if (auto separated = plan_substitute_separation(group, health)) {
+    change_voters(group, std::move(*separated));
     health = assess_group(state_, group);
   }
   const bool are_targets_verified = verify_move_targets(group, health);
@@ -552,6 +556,36 @@ Duration GroupReconciler::get_fill_deferral(const GroupEntry& group, const Group
   return duration;
 }
 
+// CopyBalancer moves only complete groups, which this one is not until the deferral ends.
+std::optional<proto::GroupRecord> GroupReconciler::plan_substitute_separation(
+    const GroupEntry& group, const GroupHealth& health) {
+  const proto::GroupRecord& record = group.record;
+  if (record.retired().empty() || record.retired_size() >= kMaxRetiredCountForStalledFill ||
+      detector_.get_working_rack_count() < kReplicaCount || detector_.is_mass_failure() ||
+      !health.has_applied_generation(record.generation()) || is_repair_pending(health) ||
+      !std::ranges::all_of(health.voters, &MemberHealth::is_working)) {
+    return std::nullopt;
+  }
+  for (int index = 0; index < record.voters_size(); ++index) {
+    if (!group.is_rack_shared[index] || index == health.primary_index ||
+        get_fill_deferral(group, health, index) <= Duration::zero()) {
+      continue;
+    }
+    const PlacementRequest request = planner_.make_placement_request(record, health, index);
+    const NodeId node_id = planner_.get_placement().choose_node(request);
+    if (node_id == 0) {
+      continue;
+    }
+    const NodeState& node = state_.get_node(node_id);
+    if (!planner_.get_placement().shares_rack(node, request) && !node.is_leaving() &&
+        !node.is_late &&
+        context_.get_time() - node.last_absence_time >= context_.options.rebalance_delay) {
+      return planner_.plan_substitute_move(record, index, node_id);
+    }
+  }
+  return std::nullopt;
+}
+
 void GroupReconciler::defer_backfills(const GroupEntry& group, const GroupHealth& health) {
   for (int index = 0; index < group.record.voters_size(); ++index) {
     if (const Duration duration = get_fill_deferral(group, health, index);
@@ -570,14 +604,21 @@ void GroupReconciler::defer_backfills(const GroupEntry& group, const GroupHealth
 // A new voter must exist first: the joint configuration would otherwise need both survivors.
 void GroupReconciler::commit_membership(GroupEntry& group, const GroupHealth& health) {
   const proto::GroupRecord& record = group.record;
-  // Also for a voter whose node is down: it may have gone down before it created the member.
-  const auto is_created = [&](const proto::MemberRecord& voter) {
-    return voter.is_vacant() || state_.get_node(voter.node_id()).replicas.contains(voter.id());
+  const uint64_t committed_generation = std::max<uint64_t>(1, health.membership_version / 2);
+  // Also for a voter whose node is down: it may have gone down before it created the member. A node
+  // that has never reported to this leader created each voter of the committed generation. A
+  // generation appends at most one voter, so those are the first.
+  const auto is_created = [&](int index) {
+    const proto::MemberRecord& voter = record.voters(index);
+    const NodeState& node = state_.get_node(voter.node_id());
+    return voter.is_vacant() || node.replicas.contains(voter.id()) ||
+           (node.presence.session_id == 0 && !node.record.is_replaced() &&
+            index + get_voter_generation(record) < kReplicaCount + committed_generation);
   };
-  if (record.generation() > std::max<uint64_t>(1, health.membership_version / 2) &&
+  if (record.generation() > committed_generation &&
       record.generation() > group.commits[GroupEntry::kMembership].requested &&
-      std::ranges::all_of(record.voters(), is_created) && !is_spare_awaited(group) &&
-      health.may_commit()) {
+      std::ranges::all_of(std::views::iota(0, record.voters_size()), is_created) &&
+      !is_spare_awaited(group) && health.may_commit()) {
     start_commit(group, GroupEntry::kMembership, record.generation(),
                  Membership{.generation = record.generation(),
                             .voters = make_members(record.voters()),

@@ -63,6 +63,9 @@ class GroupReconciler {
   // For how long the voter should not fill its gaps. Zero or negative if it should.
   Duration get_fill_deferral(const GroupEntry& group, const GroupHealth& health,
                              int voter_index) const;
+  // The next generation, if a substitute whose fill is deferred can leave a shared rack.
+  std::optional<proto::GroupRecord> plan_substitute_separation(const GroupEntry& group,
+                                                               const GroupHealth& health);
   void defer_backfills(const GroupEntry& group, const GroupHealth& health);
   void commit_membership(GroupEntry& group, const GroupHealth& health);
   void commit_volume_operations(GroupEntry& group);

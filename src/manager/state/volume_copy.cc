@@ -27,7 +27,8 @@ std::string describe_stalled_copy(const ClusterState& state, const GroupEntry& g
   for (const proto::MemberRecord& voter : group.record.voters()) {
     const NodeState& node = state.get_node(voter.node_id());
     if (node.statistics.is_full() ||
-        (is_clone && find_scarcest_resource(node).used_fraction >= kMaxUsedFractionForCopy)) {
+        find_scarcest_resource(node).used_fraction >=
+            (is_clone ? kMaxUsedFractionForCopy : kMaxUsedFractionForRevert)) {
       return describe_fullness(node);
     }
     if (is_clone && node.is_down()) {
@@ -59,6 +60,12 @@ Result<> check_snapshot_is_unreferenced(const ClusterState& state,
   const VolumeState& volume = state.get_volume(snapshot.volume_id());
   if (volume.record.has_revert() && volume.record.revert().name() == snapshot.name()) {
     return check_volume_is_idle(volume);
+  }
+  if (volume.pending_changes.find_revert_target() == snapshot.name()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "snapshot '{0}@{1}' is the target of a revert that waits to start; "
+                      "`steadydisk snapshot revert --abort {0}@{1}` cancels it",
+                      volume.record.name(), snapshot.name());
   }
   std::vector<std::string> clone_names;
   for (const VolumeId id : volume.clone_ids) {

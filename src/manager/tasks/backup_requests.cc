@@ -7,6 +7,7 @@
 #include "manager/jobs/job_context.h"
 #include "manager/registry/assignment_stream.h"
 #include "manager/registry/node_registry.h"
+#include "manager/state/group_health.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/growth_checks.h"
@@ -211,28 +212,40 @@ Result<> apply_import_action(ClusterState& state, VolumeState& volume,
   }
 }
 
-uint64_t estimate_unwritten_bytes(const proto::VolumeRecord& record) {
+uint64_t estimate_unwritten_bytes(const ClusterState& state, const VolumeState& volume) {
+  const proto::VolumeRecord& record = volume.record;
   const proto::ImportState& import_state = record.import_state();
+  uint64_t size_bytes = import_state.data_bytes();
+  // A volume without a snapshot holds only what its import has written.
+  for (size_t index = 0; volume.snapshots.empty() && index < volume.groups.size(); ++index) {
+    size_bytes -= std::min(size_bytes, assess_group(state, volume.groups[index]).used_bytes);
+  }
   return std::min(
-      import_state.data_bytes(),
+      size_bytes,
       record.size_bytes() - std::min(import_state.applied_offset(), record.size_bytes()));
 }
 
-// A standby's import begins only if it fits, and pauses if other writers then take its space.
-Result<> check_standby_space(const AdminContext& context, const VolumeState& volume,
+// An import of a known size begins only if it fits. Any import stops once it has no space.
+Result<> admit_import_writes(const AdminContext& context, const VolumeState& volume,
                              const proto::ChangeImport& request) {
   const bool is_beginning = request.data_bytes() != 0;
-  if ((!is_beginning && request.action() != proto::ChangeImport::RECORD_PROGRESS) ||
-      context.jobs->standbys.find_by_volume(volume.record.name()) == nullptr) {
+  if (!is_beginning && request.action() != proto::ChangeImport::RECORD_PROGRESS) {
     return {};
   }
   std::map<VolumeId, uint64_t> import_bytes;
   if (is_beginning) {
+    const auto add_import = [&](const std::string& volume_name) {
+      if (const VolumeState* other = context.state.find_volume(volume_name)) {
+        import_bytes[other->record.id()] = estimate_unwritten_bytes(context.state, *other);
+      }
+    };
     for (const auto& [attempt_id, entry] : context.jobs->queue.get_attempts()) {
-      for (const auto& member : entry->record.job().standby().standby().members()) {
-        if (const VolumeState* other = context.state.find_volume(member.volume())) {
-          import_bytes[other->record.id()] = estimate_unwritten_bytes(other->record);
-        }
+      const auto& job = entry->record.job();
+      for (const auto& member : job.standby().standby().members()) {
+        add_import(member.volume());
+      }
+      if (job.has_restore()) {
+        add_import(job.volumes(0).name());
       }
     }
     import_bytes[volume.record.id()] = std::min(request.data_bytes(), volume.record.size_bytes());
@@ -287,7 +300,7 @@ class ImportTask final : public AdminTask {
           return allowed;
         }
       }
-      if (Result<> applied = check_standby_space(context_, *volume, request_).and_then([&] {
+      if (Result<> applied = admit_import_writes(context_, *volume, request_).and_then([&] {
             return apply_import_action(state_, *volume, request_, has_volume_id_);
           });
           !applied) {

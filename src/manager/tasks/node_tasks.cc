@@ -1,8 +1,11 @@
 #include "manager/tasks/node_tasks.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <iterator>
 #include <map>
 #include <ranges>
+#include <utility>
 
 #include "manager/registry/failure_detector.h"
 #include "manager/state/names.h"
@@ -44,20 +47,21 @@ Result<Nodes> find_nodes(ClusterState& state,
   return nodes;
 }
 
-Result<> check_drain(const ClusterState& state, const Nodes& nodes) {
+// `get_usage` returns a node's use of `resource`, and the size of which that is a fraction.
+Result<> check_drain_space(
+    const ClusterState& state, const Nodes& nodes, std::string_view resource,
+    absl::FunctionRef<std::pair<uint64_t, uint64_t>(const NodeState&)> get_usage) {
   std::map<std::string_view, uint64_t> remaining_hosts;  // The capacity of each.
   uint64_t used_bytes = 0;
   for (const NodeState& node : state.get_nodes()) {
     if (!node.is_up() || (node.is_faulty() && node.voter_count == 0)) {
       continue;
     }
-    used_bytes += node.statistics.used_bytes();
+    const auto [node_used_bytes, capacity_bytes] = get_usage(node);
+    used_bytes += node_used_bytes;
     if (node.is_working() && !node.record.is_draining() && std::ranges::count(nodes, &node) == 0) {
-      remaining_hosts[node.record.host()] += node.record.capacity_bytes();
+      remaining_hosts[node.record.host()] += capacity_bytes;
     }
-  }
-  if (std::ranges::all_of(nodes, [](const NodeState* node) { return node->group_ids.empty(); })) {
-    return {};
   }
   if (remaining_hosts.size() < kReplicaCount) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -70,12 +74,28 @@ Result<> check_drain(const ClusterState& state, const Nodes& nodes) {
       fraction > kMaxFractionAfterDrain) {
     return make_error(ErrorCode::kNoSpace,
                       "the drain would fill the remaining nodes to {:.0f}%, and the limit is "
-                      "{:.0f}% (used_bytes={} remaining_host_count={}; a host holds at most one "
-                      "copy of a group)",
-                      100 * fraction, 100 * kMaxFractionAfterDrain, used_bytes,
+                      "{:.0f}% (resource={} used_bytes={} remaining_host_count={}; a host holds at "
+                      "most one copy of a group)",
+                      100 * fraction, 100 * kMaxFractionAfterDrain, resource, used_bytes,
                       remaining_hosts.size());
   }
   return {};
+}
+
+Result<> check_drain(const ClusterState& state, const Nodes& nodes) {
+  if (std::ranges::all_of(nodes, [](const NodeState* node) { return node->group_ids.empty(); })) {
+    return {};
+  }
+  const auto get_data_usage = [](const NodeState& node) {
+    return std::pair(node.statistics.used_bytes(), node.record.capacity_bytes());
+  };
+  const auto get_metadata_usage = [](const NodeState& node) {
+    return std::pair(get_reserved_metadata_bytes(node),
+                     get_metadata_limit_bytes(node, ResourceThreshold::kFull));
+  };
+  return check_drain_space(state, nodes, "data", get_data_usage).and_then([&] {
+    return check_drain_space(state, nodes, "metadata", get_metadata_usage);
+  });
 }
 
 // True if a voter and a spare that are both unusable may hold the only copies of an acknowledged

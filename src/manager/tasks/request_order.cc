@@ -276,7 +276,7 @@ bool has_later_conflict(const Request& request, const proto::RequestStamp& stamp
 void cancel_opposite_changes(const Request& request, const Subject& subject) {
   PendingChanges& changes = *subject.pending_changes;
   // A revert that started now would discard what this request leads to. A promotion is a revert.
-  if (subject.is_attachment && !request.has_revert_volumes() &&
+  if ((subject.is_attachment || request.has_resize_volume()) && !request.has_revert_volumes() &&
       request.change_standbys().action() != proto::ChangeStandbys::PROMOTE) {
     changes.cancel_changes(PendingChange::kRevert);
   }
@@ -293,9 +293,11 @@ void cancel_opposite_changes(const Request& request, const Subject& subject) {
 }
 
 // Each request that can take effect outdates the earlier revisions. One with a later conflict has
-// none, and leaves the stamp, or its repetition would pass for the latest request.
+// none, and leaves the stamp, or its repetition would pass for the latest request. A resend keeps
+// the position of its accepted attempt, or it would outdate the requests that were issued since.
 void update_stamp(const Request& request, uint64_t id, proto::RequestStamp& stamp) {
-  if (has_later_conflict(request, stamp)) {
+  if (has_later_conflict(request, stamp) ||
+      (stamp.request_id() == request.request_id() && is_resent_across(request, stamp.id()))) {
     return;
   }
   if (!has_same_target(request, stamp)) {

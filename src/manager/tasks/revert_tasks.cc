@@ -336,11 +336,13 @@ Result<std::vector<proto::SnapshotName>> select_snapshots(ClusterState& state,
 
 }  // namespace
 
-Result<> check_revert_space(const ClusterState& state, const VolumeState& volume) {
+Result<> check_revert_space(const ClusterState& state, const VolumeState& volume,
+                            double max_used_fraction) {
   for (const GroupEntry& group : volume.groups) {
     for (const proto::MemberRecord& voter : group.record.voters()) {
       const NodeState& node = state.get_node(voter.node_id());
-      if (node.is_up() && node.statistics.is_full()) {
+      if (node.is_up() && (node.statistics.is_full() ||
+                           find_scarcest_resource(node).used_fraction >= max_used_fraction)) {
         return make_error(ErrorCode::kNoSpace, "no space to revert volume '{}': {}",
                           volume.record.name(), describe_fullness(node));
       }

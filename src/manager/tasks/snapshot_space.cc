@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+
 #include "manager/state/node_space.h"
 
 namespace steadydisk {
@@ -67,7 +69,10 @@ Result<> check_import_space(const ClusterState& state, const VolumeState& volume
   for (const GroupEntry& group : volume.groups) {
     for (const proto::MemberRecord& voter : group.record.voters()) {
       const NodeState& node = state.get_node(voter.node_id());
-      const uint64_t used_bytes = node.statistics.used_bytes();
+      // A restore often follows the deletion of its volume.
+      const uint64_t used_bytes =
+          node.statistics.used_bytes() -
+          std::min(node.statistics.used_bytes(), node.statistics.reclaim_backlog_bytes());
       if (node.is_working() && has_known_store(node) &&
           100 * (used_bytes + added_bytes[voter.node_id()]) >=
               kMaxUsedPercent * node.record.capacity_bytes()) {

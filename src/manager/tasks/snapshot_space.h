@@ -13,7 +13,7 @@ namespace steadydisk {
 // For one more snapshot of each of these volumes.
 Result<> check_snapshot_space(ClusterState& state, std::span<const VolumeId> volume_ids);
 
-// For the snapshots that will end the running imports of standbys, on the nodes of `volume`. An
+// For the snapshots that will end the running imports, on the nodes of `volume`. An
 // import that filled a node would also stall the revert of a promotion. `import_bytes` has what
 // each import has yet to write, which is assumed to be spread evenly over its volume's groups.
 Result<> check_import_space(const ClusterState& state, const VolumeState& volume,

@@ -9,6 +9,7 @@
 #include "base/backoff.h"
 #include "control/job_description.h"
 #include "control/standby_rules.h"
+#include "group/space_level.h"
 #include "manager/jobs/job_dispatcher.h"
 #include "manager/tasks/revert_tasks.h"
 #include "manager/tasks/snapshot_protection.h"
@@ -311,7 +312,7 @@ void StandbyDriver::advance_promotion(StandbyEntry& entry) {
   for (const StandbyMember& member : entry.record.members()) {
     const VolumeState* volume = context_.state.find_volume(member.volume());
     if (volume != nullptr && volume->record.has_revert()) {
-      const Result<> space = check_revert_space(context_.state, *volume);
+      const Result<> space = check_revert_space(context_.state, *volume, kMaxUsedFractionForRevert);
       entry.last_error = space ? "" : format_job_error(space.error());
       return;
     }

@@ -208,7 +208,7 @@ std::optional<Reason> Primary::append_mutation(Mutation&& mutation) {
     return busy_reason;
   }
   if (!(is_mutation_admissible(mutation, level) || is_shrinking_trim(context_, mutation)) ||
-      !append_operation(std::move(mutation))) {
+      must_pause_revert(mutation) || !append_operation(std::move(mutation))) {
     count_rare_path<"replication.write_refused_for_space">();
     return context_.node.get_time() < context_.node.space_wait_deadline ? busy_reason
                                                                         : Reason::kNoSpace;
@@ -260,6 +260,29 @@ SpaceLevel Primary::find_highest_space_level() const {
     }
   }
   return level;
+}
+
+// Only the Reverter writes while the log is reverting. An import stops at the same limit, so the
+// revert that replaces an unfinished one may exceed it, or it could never free the import's data.
+bool Primary::must_pause_revert(const Mutation& mutation) const {
+  const GroupHead& head = context_.log.get_head();
+  if (!head.is_reverting() || mutation.kind != Mutation::Kind::kWrite ||
+      (head.catalog_mark && head.catalog_mark->is_import_unfinished)) {
+    return false;
+  }
+  const NodeContext& node = context_.node;
+  const bool has_space =
+      node.store.find_resource_above(kMaxUsedFractionForRevert) == SpaceResource::kUnknown &&
+      std::ranges::all_of(streams_, [&](const AppendStream& stream) {
+        return stream.is_lagging() ||
+               node.transport.has_peer_space_for_revert(stream.get_backup().node_id);
+      });
+  const BlockRange blocks = mutation.blocks;
+  // A write that replaces only data which no snapshot retains frees as much as it takes.
+  return !has_space &&
+         (context_.stored.is_trim_retaining(blocks) ||
+          context_.stored.list_allocated_blocks(blocks, context_.log.get_applied_index()) !=
+              IntervalSet{{blocks.first, blocks.get_end()}});
 }
 
 Result<> Primary::append_operation(Operation operation) {

@@ -66,6 +66,7 @@ class Primary {
   void refuse_resend(Waiter& waiter, Rejection::Reason reason);
   bool has_space_credit(size_t size) const;
   SpaceLevel find_highest_space_level() const;
+  bool must_pause_revert(const Mutation& mutation) const;
 
   Result<> append_operation(Operation operation);
   void update_streams();

@@ -184,6 +184,7 @@ void RepairRetrier::record_fetch(const std::optional<VersionTransfer::Outcome>& 
   answers_.is_released |= is_released;
   answers_.may_lack_doubt |= !source.is_spare && !lacks_copy && !has_skipped_index;
   answers_.may_undo_write |= outcome && outcome->may_undo_write;
+  answers_.is_lost |= outcome && outcome->is_lost;
   fetch_from_next_source();
 }
 
@@ -219,8 +220,8 @@ void RepairRetrier::judge_version(const BlockVersion& version) {
     restore_block(version, std::move(block));
     return;
   }
-  const bool has_no_copy = has_asked_all && !answers_.may_have_intact_copy &&
-                           !context_.partial_copies.has_intact_original(version.index);
+  const bool has_original = context_.partial_copies.has_intact_original(version.index);
+  const bool has_no_copy = has_asked_all && !answers_.may_have_intact_copy && !has_original;
   const Doubt* doubt = head.find_doubt(version.index);
   if (has_no_copy && !answers_.is_released && doubt != nullptr &&
       have_silent_voters_answered(*doubt)) {
@@ -234,7 +235,10 @@ void RepairRetrier::judge_version(const BlockVersion& version) {
       return;
     }
   }
-  record_unrepaired_version(version, has_no_copy);
+  // A source's verdict undoes no write. It is adopted only for a version that is not in doubt,
+  // because a silent member's denial could still restore such a block.
+  record_unrepaired_version(version,
+                            has_no_copy || (answers_.is_lost && doubt == nullptr && !has_original));
   start_next_version();
 }
 

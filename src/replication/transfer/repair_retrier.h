@@ -39,6 +39,7 @@ class RepairRetrier {
     bool is_released = false;
     bool may_lack_doubt = false;  // A source's record of the write's doubt is unknown.
     bool may_undo_write = false;  // As in FetchReply, or a source is reported as lost.
+    bool is_lost = false;         // A source has that verdict, which covers the silent members.
   };
 
   std::vector<Source> list_sources() const;

@@ -97,7 +97,8 @@ void VersionTransfer::handle_reply(FetchReply& reply) {
                         .is_corrupt = is_corrupt,
                         .is_missing = is_missing,
                         .is_former_holder = reply.is_former_holder,
-                        .may_undo_write = reply.may_undo_write});
+                        .may_undo_write = reply.may_undo_write,
+                        .is_lost = is_corrupt && reply.are_all_lost});
     return;
   }
   if (!is_expected_reply(reply) ||

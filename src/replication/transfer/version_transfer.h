@@ -36,6 +36,7 @@ class VersionTransfer {
     bool is_missing = false;        // The source does not hold the index.
     bool is_former_holder = false;  // As in FetchReply.
     bool may_undo_write = false;    // As in FetchReply.
+    bool is_lost = false;           // The source has found that no member holds it intact.
   };
 
   explicit VersionTransfer(MemberContext& context)

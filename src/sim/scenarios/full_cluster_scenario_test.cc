@@ -162,8 +162,15 @@ class FullClusterOperationTest : public FillerFixture {
     }
     world.run_for(1s);
   }
+  // Leaves the nodes 1 MiB below kMaxUsedFractionForRevert.
   void start_stalled_revert() {
-    fill_all_but_one_mebibyte();
+    const proto::NodeInfo node = get_status().nodes(0);
+    const uint64_t target_bytes = node.statistics().capacity_bytes() * 9 / 10 - (1 << 20);
+    for (uint64_t used_bytes = node.statistics().used_bytes(); used_bytes < target_bytes;
+         used_bytes += kChunkBytes) {
+      ASSERT_TRUE(extend_filler());
+    }
+    world.run_for(1s);
     volume.reset();
     ASSERT_EQ(get_failure("detach_volumes { names: 'v' }"), "");
     ASSERT_EQ(get_failure("revert_volumes" + kOld), "");
@@ -202,6 +209,24 @@ TEST_F(FullClusterOperationTest, EachOperationIsRefusedAtOnceOrFinishes) {
   EXPECT_EQ(get_failure("delete_snapshots" + kOld), "");
   world.run_for(2s);
   EXPECT_TRUE(extend_filler());
+}
+
+TEST_F(FullClusterOperationTest, StalledRevertLeavesSpaceForOtherVolumes) {
+  start_stalled_revert();
+  for (uint64_t count = get_status().nodes(0).statistics().capacity_bytes() / 25 / kChunkBytes; count > 0;
+       --count) {
+    ASSERT_TRUE(extend_filler()) << count << " writes remain";
+  }
+}
+
+TEST_F(FullClusterOperationTest, RevertThatAddsNoDataFinishesOnNearlyFullNodes) {
+  ASSERT_TRUE(write_all_chunks(3));
+  fill_all_but_one_mebibyte();
+  volume.reset();
+  ASSERT_EQ(get_failure("detach_volumes { names: 'v' }"), "");
+  ASSERT_EQ(get_failure("revert_volumes" + kNew), "");
+  world.run_for(10s);
+  EXPECT_FALSE(get_volume("v").has_copy());
 }
 
 TEST_F(FullClusterOperationTest, StalledRevertCanBeAborted) {

@@ -149,6 +149,15 @@ TEST_F(LostBlockTest, LostBlockFailsOnEveryMemberUntilItIsOverwritten) {
   EXPECT_EQ(get_status().health(), "ok") << get_causes();
 }
 
+TEST_F(LostBlockTest, ReplacementOfADeadVoterAdoptsTheLoss) {
+  declare_disk_lost();
+  expect_only_block_fails(*volume);
+  list_voters().front()->crash(CrashKind::kPowerLoss);
+  world.run_for(30s);
+  EXPECT_THAT(get_causes(), HasSubstr("have no intact copy"));
+  expect_only_block_fails(*volume);
+}
+
 TEST_F(LostBlockTest, CloneWaitsForTheSilentCopyAndThenInheritsTheLoss) {
   ASSERT_TRUE(
       execute_request("create_volumes { names: 'c' origin { volume: 'v' snapshot: 's' } }"));

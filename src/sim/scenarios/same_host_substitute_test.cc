@@ -1,5 +1,4 @@
 #include "sim/scenarios/cluster_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -41,7 +40,7 @@ TEST_F(SameHostSubstituteTest, NewLeaderManagesAGroupWhoseReplacementHasNotCommi
   ASSERT_EQ(wait_until_healthy(), std::nullopt);
   EXPECT_TRUE(create_snapshot("healthy"));
   EXPECT_TRUE(verify_volume());
-  run_expected_failure([&] { EXPECT_TRUE(reply) << reply.error().message; });
+  EXPECT_TRUE(reply) << reply.error().message;
 }
 
 }  // namespace
