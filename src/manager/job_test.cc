@@ -298,6 +298,13 @@ TEST_F(ImportJobTest, VolumeOfARestoreIsUnattachableFromItsCreationAndBindsTheNe
   EXPECT_THAT(get_failure("list_volumes { name: 'new' }"), HasSubstr("does not exist"));
 }
 
+TEST_F(ImportJobTest, RestoreDoesNotResumeAnImportOutsideItsConsistencyGroup) {
+  ASSERT_EQ(get_failure(format_creation()), "");
+  EXPECT_THAT(get_failure("start_jobs { repository: 'r' restores { restores { target: 'new' job { "
+                          "source { volume: 'old' snapshot: 's' } consistency_group: 'db' } } } }"),
+              HasSubstr("is not in consistency group 'db'"));
+}
+
 TEST_F(ImportJobTest, ImportWaitsForTheCreationOfItsVolume) {
   groups_.is_commit_paused = true;
   start_request(format_creation());
@@ -634,12 +641,29 @@ TEST_F(JobTest, BlockedAttemptsTakeOnlyTheSlotsOfTheirRepository) {
 
   world_.run_for(30s);
   EXPECT_EQ(get_backup_status().failing_job_count(), 2);
-  EXPECT_THAT(get_backup_status().last_error(), HasSubstr("has not answered"));
+  EXPECT_THAT(get_backup_status().last_error(), HasSubstr("not answered"));
   world_.run_for(10min);
   EXPECT_THAT(worker_.jobs, IsEmpty());
   FakeWorker other(world_, "other", addresses_);
   world_.run_for(2s);
   EXPECT_THAT(other.jobs, SizeIs(2));
+}
+
+TEST_F(JobTest, PruneLearnsOfTheDamageInAnotherLineageAlsoAfterAFailover) {
+  complete_backup("a");
+  start_backups("snapshots { volume: 'v1' snapshot: 'a' }");
+  const auto [attempt_id, job] = wait_for_attempt();
+  proto::JobResult result = make_failed_result(ErrorCode::kCorruption);
+  result.add_damaged_backup_ids(fmt::format("{}/{}", job.volumes(0).lineage(), attempt_id));
+  worker_.finish_attempt(attempt_id, result);
+  world_.run_for(1s);
+  for (int count = 0; count < 2; ++count) {
+    start_prune("selections { volume: 'v0' } keep_count: 1");
+    const proto::JobAssignment assignment = wait_for_assignment();
+    EXPECT_THAT(get_state(assignment).uncounted_job_numbers(), ElementsAre(attempt_id));
+    finish_removal(assignment);
+    restart_manager();
+  }
 }
 
 TEST_F(JobTest, RestoresContinueTheirBatchAfterAFailover) {
@@ -655,6 +679,53 @@ TEST_F(JobTest, RestoresContinueTheirBatchAfterAFailover) {
   const proto::JobBatch batch = wait_for_reply().job_listing().batch();
   EXPECT_EQ(batch.job_count(), kRestoreCount);
   EXPECT_EQ(get_backup_status().unfinished_job_count(), kRestoreCount);
+}
+
+class UnfinalizedJobTest : public JobTest {
+ protected:
+  void SetUp() override {
+    manager_process_.get_runtime().versions = VersionState(kRelease03Version);
+    worker_.process.get_runtime().versions = VersionState(kRelease03Version);
+    JobTest::SetUp();
+    manager_process_.crash();
+    manager_.reset();
+    manager_process_.get_runtime().versions = VersionState(kNewestVersion);
+    restart_manager();
+    world_.run_for(10s);
+  }
+};
+
+TEST_F(UnfinalizedJobTest, OutdatedWorkerPreventsTheRise) {
+  EXPECT_THAT(get_failure("finalize_upgrade {}"), HasSubstr("workers run an older release"));
+  worker_.process.crash();
+  world_.run_for(10s);
+  EXPECT_EQ(get_failure("finalize_upgrade {}"), "");
+}
+
+TEST_F(UnfinalizedJobTest, OutdatedWorkerGetsNoJobAfterTheRise) {
+  worker_.process.crash();
+  world_.run_for(10s);
+  ASSERT_EQ(get_failure("finalize_upgrade {}"), "");
+  FakeWorker outdated(world_, "outdated", addresses_);
+  outdated.process.get_runtime().versions = VersionState(kRelease03Version);
+  world_.run_for(2s);
+  const uint64_t batch_id = start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+  world_.run_for(10s);
+  EXPECT_THAT(outdated.assignments, IsEmpty());
+  EXPECT_THAT(run_request(fmt::format("list_jobs {{ batch_id: {} }}", batch_id))
+                  .job_listing()
+                  .jobs(0)
+                  .last_error(),
+              HasSubstr("no worker supports cluster_version=5"));
+  FakeWorker current(world_, "current", addresses_);
+  world_.run_for(10s);
+  EXPECT_THAT(current.jobs, SizeIs(1));
+}
+
+TEST_F(UnfinalizedJobTest, WorkerOfRelease03WritesItsOwnBackupOfTheBase) {
+  complete_backup("a");
+  start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+  EXPECT_EQ(wait_for_attempt().second.volumes(0).base_identity(), "");
 }
 
 TEST_F(JobTest, JobsLeaveAWorkerThatCannotAccessTheRepository) {

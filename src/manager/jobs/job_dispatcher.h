@@ -13,7 +13,7 @@ namespace steadydisk {
 // An attempt outlives connections and leaders, so a failover repeats no transfer. Its timeout
 // affects only latency: the repository's protocol fences an attempt that continues after it.
 //
-// An attempt that is blocked in its repository takes a slot only from that repository's jobs.
+// An attempt that is blocked takes a slot only from its repository's jobs.
 class JobDispatcher {
  public:
   explicit JobDispatcher(JobContext& context)
@@ -26,12 +26,15 @@ class JobDispatcher {
   void schedule_dispatch();
 
   std::vector<std::string> list_worker_names() const;
+  // The names of the connected workers that do not support `version`.
+  std::vector<std::string> list_outdated_workers(uint32_t version) const;
 
  private:
   struct Worker {
     std::string name;
     size_t slot_count = 0;
     Instant heartbeat_time;
+    uint32_t supported_version = 0;
     bool supports_prune_stages = false;
     // By repository that it could not access: until when the other workers are preferred.
     std::map<std::string, Instant> avoidance_end_times;
@@ -42,7 +45,7 @@ class JobDispatcher {
   };
 
   // Why `worker` cannot run `job`, or empty.
-  static std::string find_missing_support(const Worker& worker, const proto::Job& job);
+  std::string find_missing_support(const Worker& worker, const proto::Job& job) const;
 
   // An empty `repository` has no blocked attempt.
   size_t count_free_slots(const Worker& worker, bool is_query, const std::string& repository) const;

@@ -8,6 +8,7 @@
 #include "frontend/nbd/ledger/ledger_service.h"
 #include "sched/paced_scheduler.h"
 #include "simio/read_error_device.h"
+#include "store/test_power_loss.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -28,7 +29,7 @@ Host::Host(Environment& environment, std::string name)
   process_.set_max_wake_delay(environment.scenario.max_wake_delay);
   process_.crash();
   if (environment.scenario.has_feature(Feature::kUpgrade)) {
-    install_version(kPreviousVersion);
+    install_version(environment.scenario.previous_version);
   }
 }
 
@@ -131,7 +132,7 @@ void NodeHost::destroy_daemon(CrashKind kind) {
   scheduler_.reset();
   device_.reset();
   if (kind == CrashKind::kPowerLoss) {
-    disk_.lose_power();
+    cut_store_power(disk_);
   }
 }
 
