@@ -1,17 +1,13 @@
 """Administrative commands that fail, wait or misreport."""
 
 import os
-import signal
 import time
 
-from e2e.test_name_resolution import RESOLVER_FILES, SERVER_FAILURE, NameServer
-from known_issues.expectations import (
-    expect_success, expect_true, fails_always, fails_sometimes, poll_until)
+from known_issues.expectations import expect_success, expect_true, fails_always, fails_sometimes
 from known_issues.network_faults import (
     FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
 from known_issues.steps import (
-    OLD_BLOCK, add_relayed_gateway, create_disk, find_manager, get_highest_usage,
-    restart_manager, run_with_timeout, start_program, wait_until_down)
+    OLD_BLOCK, add_relayed_gateway, create_disk, restart_manager, run_with_timeout, start_program)
 from support.api import ApiClient
 from support.cluster import BINARY, MIB, wait_until
 from support.nbd_client import NbdClient

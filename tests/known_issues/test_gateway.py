@@ -13,17 +13,16 @@ from typing import Callable
 import nbd
 
 from known_issues.expectations import (
-    STALL_SECONDS, expect_replies, expect_true, fails_always, fails_sometimes, poll_until)
+    STALL_SECONDS, expect_replies, expect_true, fails_always, fails_sometimes)
 from known_issues.network_faults import (
     FROM_MARKED_DAEMON, LIMIT_RATE, NODE_PORTS, create_slow_link, mark_daemons, set_packet_rules)
 from known_issues.steps import (
-    BLOCK_BYTES, OLD_BLOCK, add_relayed_gateway, attach_volume, create_disk,
-    create_volumes, get_first_group, start_program, start_relayed_command)
+    BLOCK_BYTES, OLD_BLOCK, add_relayed_gateway, attach_volume, create_disk, create_volumes,
+    get_first_group, start_program)
 from support.cluster import (
     MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, connect_new_client, wait_until)
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
-from support.relay import Relay
 from support.tls import NBD_OPTION_MAGIC
 
 NBD_OPT_INFO = 6

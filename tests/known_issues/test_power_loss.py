@@ -5,17 +5,10 @@ import os
 import time
 from pathlib import Path
 
-import nbd
-import pytest
-
-from known_issues.expectations import (
-    STALL_SECONDS, expect_replies, expect_true, fails_sometimes, poll_until)
-from known_issues.network_faults import (
-    FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
-from known_issues.steps import BLOCK_BYTES, OLD_BLOCK, create_disk, create_volumes, get_store_path
-from support.cluster import MIB, run_steadydisk
+from known_issues.expectations import expect_replies, fails_sometimes
+from known_issues.steps import BLOCK_BYTES, create_disk, get_store_path
+from support.cluster import MIB
 from support.journal import SECTOR_HEADER, get_journal_blocks
-from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 # A group waits for up to 15 s for a voter or a doubtful write.
