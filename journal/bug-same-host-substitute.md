@@ -1,6 +1,7 @@
 # A new leader stalls on a substitute that shares the replaced voter's host
 
-**Found by** the simulator, once upgrades were combined with lost hosts. The upgrade is not needed. This bug is open.
+**Found by** the simulator, once upgrades were combined with lost hosts. The upgrade is not needed. An independent tester (a model) found the same with
+three hosts, when one failed together with the leader during the drain of a device.
 
 **How it showed.** After a host loss, `volume detach --force` and `snapshot create` timed out until the host returned, although every group served.
 
@@ -13,6 +14,10 @@ the leader changed. The late voter returned. The new leader then had no way forw
 
 **Wrong guess.** The seed's log shows unreadable journal blocks on the substitute's node. They are the simulator's injected read errors, and every group had recovered.
 
-**Not yet tried.** Cancel a replacement that has never voted without a quorum of the catalog's voters, as a reinstatement already does.
+**Fix.** A voter of the committed generation has been created, since its membership would not have been committed otherwise. Each generation appends at most one
+voter, so the generations tell which voters those are. The leader relies on that only for a node that has never reported to it. It thus commits the change, as
+the former leader would have, and the substitute then reports a membership.
 
-**Test.** `SameHostSubstituteTest`, an expected failure.
+**Tests.** `SameHostSubstituteTest` and `test_snapshots_succeed_after_a_host_fails_during_a_drain`.
+
+**Cost.** None.

@@ -37,9 +37,7 @@ def test_snapshots_succeed_after_a_host_fails_during_a_drain(
     expect_success(cluster.run_command("snapshot", "create", "--all", "first", check=False))
 
 
-def test_snapshot_succeeds_after_a_manager_failover_without_dns(
-        isolated_cluster: ProcessCluster) -> None:
-    cluster = isolated_cluster
+def start_cluster_with_node_names(cluster: ProcessCluster) -> NameServer:
     name_server = NameServer(cluster.host)
     cluster.resource_stack.enter_context(name_server.socket)
     for name, text in zip(RESOLVER_FILES, (f"nameserver {cluster.host}", "", "hosts: files dns")):
@@ -54,6 +52,13 @@ def test_snapshot_succeeds_after_a_manager_failover_without_dns(
     cluster.wait_until_joined()
     create_disk(cluster, MIB, OLD_BLOCK)
     cluster.run_command("snapshot", "create", "disk@before")
+    return name_server
+
+
+def test_snapshot_succeeds_after_a_manager_failover_without_dns(
+        isolated_cluster: ProcessCluster) -> None:
+    cluster = isolated_cluster
+    name_server = start_cluster_with_node_names(cluster)
     find_manager(cluster, "standby")
     name_server.response_code = SERVER_FAILURE
     cluster.kill_processes(find_manager(cluster, "leader"))

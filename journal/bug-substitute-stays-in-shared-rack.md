@@ -1,0 +1,14 @@
+# Substitutes stayed in a shared rack after a third rack had returned
+
+**Found by** an independent tester (a model) of the core.
+
+**How it showed.** Two of four racks failed, and one returned. Half of the groups kept two voters in one rack until `rack_timeout`, so the next rack's outage stalled them.
+
+**Cause.** Their substitutes were placed while two racks worked. A deferred fill keeps a group incomplete, and the balancer moves only complete groups.
+
+**Fix.** The reconciler replaces such a substitute by one in a rack of its own, on a node that has been stable for `rebalance_delay`. The new one makes up for
+the same absent member, so its fill stays deferred, and that member's return cancels it. The former substitute is retired with its data.
+
+**Test.** `RackOutageTest.UnfilledSubstitutesLeaveASharedRackOnceAThirdRackWorks`.
+
+**Cost.** One more change of voters for each such group.
