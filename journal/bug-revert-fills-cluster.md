@@ -7,7 +7,7 @@ failed with `ENOSPC`, also after an abort. `backup restore` did the same, and it
 
 **Cause.** A revert's writes had the admission of a guest's. Only a standby's import was checked for space.
 
-**Fix.** While a voter that does not lag is at 90% of any resource, a primary refuses a revert's write that adds data. A write that replaces only unretained data
+**Fix.** While a voter that does not lag is at 90% of any resource (for data, 5% below the write limit, which is lower on a tiny store), a primary refuses a revert's write that adds data. A write that replaces only unretained data
 continues, so the revert after a guest has overwritten its disk needs no space. A node announces that state in `SpaceNotice::resource`, which earlier releases
 ignore at `kAvailable`, so no format changes. The manager admits a restore by the size in its pack indexes, together with the other running imports, and a refused
 restore leaves no volume. The progress reports of every import are refused from 90% on, where its snapshot would be refused.
@@ -15,7 +15,7 @@ restore leaves no volume. The progress reports of every import are refused from 
 Refusing the revert itself was rejected: the manager does not know which blocks differ, and an upper bound would refuse most reverts of large volumes.
 
 **Tests.** `FullClusterOperationTest.StalledRevertLeavesSpaceForOtherVolumes` and `test_restore_that_does_not_fit_is_refused`.
-`RevertThatAddsNoDataFinishesOnNearlyFullNodes` guards the exception. The fixture's stalled revert now starts 1 MiB below 90%, instead of 1 MiB below 95%.
+`RevertThatAddsNoDataFinishesOnNearlyFullNodes` guards the exception. The fixture's stalled revert now starts 1 MiB below that limit, instead of 1 MiB below the write limit.
 
 **Cost and limits.** A revert that would have fitted between 90% and 95% pauses. A standby's import stops at 90% too, so the revert that replaces an unfinished import
 is exempt, and can still fill the nodes. A primary of an earlier release does not pause, and a backup of one announces only that it is full. A restore reads each

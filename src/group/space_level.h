@@ -33,9 +33,27 @@ inline const char* get_resource_name(SpaceResource resource) {
 // A clone's copy pauses while this much of any resource is in use, so that it never causes the
 // refusal of a snapshot or a write.
 inline constexpr double kMaxUsedFractionForCopy = 0.85;
-// From this fraction on, a revert appends no write that adds data, so that the rest remains for
-// the other volumes. It is the limit of imports, whose reverts must still fit.
-inline constexpr double kMaxUsedFractionForRevert = 0.9;
+
+struct ResourceLimit {
+  uint64_t used = 0;
+  uint64_t limit = 0;  // At which writes are refused. Zero if it is unknown.
+};
+
+// The resource that makes a revert pause, so that the rest of it remains for other volumes, or
+// kUnknown. That rest is 5% of the capacity for data, and 10% of the limit for the others.
+inline SpaceResource find_revert_limit(uint64_t data_capacity, ResourceLimit data,
+                                       ResourceLimit metadata, ResourceLimit memory) {
+  const auto is_reached = [](ResourceLimit resource, uint64_t margin) {
+    return resource.limit != 0 && resource.used + margin >= resource.limit;
+  };
+  if (is_reached(data, data_capacity / 20)) {
+    return SpaceResource::kData;
+  }
+  if (is_reached(metadata, metadata.limit / 10)) {
+    return SpaceResource::kMetadata;
+  }
+  return is_reached(memory, memory.limit / 10) ? SpaceResource::kMemory : SpaceResource::kUnknown;
+}
 
 // Whether a primary may append `mutation` while a voter's store is at `level`.
 inline bool is_mutation_admissible(const Mutation& mutation, SpaceLevel level) {

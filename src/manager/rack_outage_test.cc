@@ -131,6 +131,13 @@ TEST_F(RackOutageTest, UnfilledSubstitutesLeaveASharedRackOnceAThirdRackWorks) {
   EXPECT_TRUE(wait_for_health("ok"));
 }
 
+TEST_F(RackOutageTest, FilledSubstitutesLeaveASharedRackOnceAThirdRackWorks) {
+  stop_rack_0();
+  add_node(3);
+  world_.run_for(2min);
+  EXPECT_EQ(get_status().rack_exposed_group_count(), 0);
+}
+
 TEST_F(RackOutageTest, OneHostIsRebuiltAtOnce) {
   groups_.is_rebuild_paused = true;
   kill_node(0);

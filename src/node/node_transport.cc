@@ -79,9 +79,8 @@ void NodeTransport::deliver_message(ChannelId channel, Message&& message) {
 
 void NodeTransport::announce_space_level() {
   const SpaceLevel level = store_.get_space_level();
-  SpaceNotice notice{level, level == SpaceLevel::kAvailable
-                                ? store_.find_resource_above(kMaxUsedFractionForRevert)
-                                : store_.get_scarcest_resource()};
+  SpaceNotice notice{level, level == SpaceLevel::kAvailable ? store_.find_revert_limit()
+                                                            : store_.get_scarcest_resource()};
   // Space is consumed by messages, but freed in the background.
   if (notice != SpaceNotice{} && !space_timer_.is_pending()) {
     space_timer_.start(kSpacePollInterval, [this] { announce_space_level(); });

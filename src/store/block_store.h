@@ -89,8 +89,8 @@ class BlockStore {
   virtual void record_resident_bytes(uint64_t resident_bytes) = 0;
   virtual SpaceLevel get_space_level() const = 0;
   virtual SpaceResource get_scarcest_resource() const = 0;
-  // As in SpaceAccount.
-  virtual SpaceResource find_resource_above(double fraction) const = 0;
+  // As in space_level.h.
+  virtual SpaceResource find_revert_limit() const = 0;
   virtual StoreStatistics get_statistics() const = 0;
 
   // Slow, for tests. Checks that every slot is free, owned exactly once or about to be freed, and

@@ -38,8 +38,8 @@ class DeviceBlockStore final : public BlockStore {
   }
   void record_resident_bytes(uint64_t resident_bytes) override;
   SpaceLevel get_space_level() const override { return core_->get_account().get_level(); }
-  SpaceResource find_resource_above(double fraction) const override {
-    return core_->get_account().find_resource_above(fraction);
+  SpaceResource find_revert_limit() const override {
+    return core_->get_account().find_revert_limit();
   }
   SpaceResource get_scarcest_resource() const override {
     return core_->get_account().get_scarcest_resource();

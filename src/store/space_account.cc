@@ -32,19 +32,12 @@ SpaceResource SpaceAccount::get_scarcest_resource() const {
              : SpaceResource::kMemory;
 }
 
-SpaceResource SpaceAccount::find_resource_above(double fraction) const {
-  const auto is_above = [&](uint64_t used, uint64_t limit) {
-    return static_cast<double>(used) >= fraction * static_cast<double>(limit);
-  };
-  if (is_above(geometry.slot_count - free_slot_count, geometry.slot_count)) {
-    return SpaceResource::kData;
-  }
-  if (is_above(metadata.used_bytes, metadata.get_limit_bytes(ResourceThreshold::kFull))) {
-    return SpaceResource::kMetadata;
-  }
-  return is_above(memory.used_bytes, memory.get_limit_bytes(ResourceThreshold::kFull))
-             ? SpaceResource::kMemory
-             : SpaceResource::kUnknown;
+SpaceResource SpaceAccount::find_revert_limit() const {
+  return steadydisk::find_revert_limit(
+      geometry.slot_count,
+      {geometry.slot_count - free_slot_count, geometry.get_write_limit_slot_count()},
+      {metadata.used_bytes, metadata.get_limit_bytes(ResourceThreshold::kFull)},
+      {memory.used_bytes, memory.get_limit_bytes(ResourceThreshold::kFull)});
 }
 
 Result<> SpaceAccount::check_space(size_t slot_count,

@@ -30,9 +30,8 @@ struct SpaceAccount {
   SpaceLevel get_level() const;
   // The one that determines the level. kData while none is full.
   SpaceResource get_scarcest_resource() const;
-  // One of which `fraction` is in use, or kUnknown. Data is a fraction of the capacity, and the
-  // others of the limit at which writes are refused.
-  SpaceResource find_resource_above(double fraction) const;
+  // As in space_level.h.
+  SpaceResource find_revert_limit() const;
   // Fails with a kNoSpace that names the resource, unless `slot_count` slots are free and the other
   // two are within `threshold`, if there is one.
   Result<> check_space(size_t slot_count, std::optional<ResourceUsage::Threshold> threshold) const;

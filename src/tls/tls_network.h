@@ -27,7 +27,9 @@ class TlsNetwork final : public Network {
 
   std::unique_ptr<Connection> connect(const std::string& address) override;
   std::unique_ptr<Connection> connect_to_manager(const std::string& address) override;
-  void prefetch_address(const std::string& address) override { transport_.prefetch_address(address); }
+  void prefetch_address(const std::string& address) override {
+    transport_.prefetch_address(address);
+  }
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
   int64_t get_certificate_expiry() const override;

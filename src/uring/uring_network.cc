@@ -10,8 +10,8 @@
 
 #include "base/check.h"
 #include "io/throttled_warning.h"
-#include "uring/ring.h"
 #include "uring/name_cache.h"
+#include "uring/ring.h"
 #include "uring/socket.h"
 #include "uring/socket_transfer.h"
 

@@ -228,7 +228,7 @@ struct FetchReply {
 // Sent to a peer on connecting and on every change.
 struct SpaceNotice {
   SpaceLevel level = SpaceLevel::kAvailable;
-  // The one that determines `level`. At kAvailable, one that is at kMaxUsedFractionForRevert.
+  // The one that determines `level`. At kAvailable, the result of find_revert_limit().
   SpaceResource resource = SpaceResource::kUnknown;
 
   STEADYDISK_FIELDS(level)

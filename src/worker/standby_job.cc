@@ -76,7 +76,7 @@ class MemberUpdate {
     const auto& snapshots = job_.volumes(member_index_).snapshots();
     const auto count_range_bytes = [&](Interval bytes) {
       return range_reader.count_data_bytes({std::min(bytes.begin / kBlockSize, block_count),
-                                             std::min(bytes.end / kBlockSize, block_count)});
+                                            std::min(bytes.end / kBlockSize, block_count)});
     };
     const backup::ImportTarget destination{
         .volume = job_.standby().members(member_index_).volume(),

@@ -14,7 +14,7 @@ from known_issues.network_faults import (
     FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
 from known_issues.steps import (
     OLD_BLOCK, create_volumes, get_highest_usage, list_volume_names, wait_until_stored)
-from support.cluster import MIB, assert_failure, run_steadydisk
+from support.cluster import MIB, run_steadydisk
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
@@ -95,6 +95,6 @@ def test_restore_that_does_not_fit_is_refused(process_cluster: ProcessCluster) -
     create_backup(cluster, "db@first")
     wait_until_stored(cluster, 44 * MIB)
 
-    assert_failure(run_backup_command(cluster, "restore", "db@first", "copy", check=False),
-                   "no space for an import")
+    result = run_backup_command(cluster, "restore", "db@first", "copy", check=False)
+    assert result.returncode == 1 and "no space for an import" in result.stderr
     assert list_volume_names(cluster) == ["db"]

@@ -773,7 +773,7 @@ bool GroupReconciler::awaits_rack_return(const GroupEntry& group) const {
       const bool is_awaited =
           node.is_working()
               ? context_.get_time() - node.last_absence_time < context_.options.member_timeout
-              : !node.is_out_of_service() || node.is_awaited_with_rack || node.is_rack_returning ||
+              : !node.is_out_of_service() || node.is_rack_returning ||
                     (node.is_rack_silent && detector_.get_working_rack_count() < kReplicaCount);
       if (is_awaited && restores_rack(state_, group, index, *member) &&
           assess_member(state_, group, *member).condition != MemberCondition::kLost) {

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <span>
 
+#include "group/space_level.h"
+
 namespace steadydisk {
 namespace {
 
@@ -31,6 +33,16 @@ ResourceFraction find_scarcest_resource(const NodeState& node) {
        {"metadata", get_fraction(statistics.metadata_bytes(), statistics.metadata_limit_bytes())},
        {"memory", get_fraction(statistics.memory_bytes(), statistics.memory_limit_bytes())}},
       {}, &ResourceFraction::used_fraction);
+}
+
+bool has_space_for_revert(const NodeState& node) {
+  const proto::NodeStatistics& statistics = node.statistics;
+  return !statistics.is_full() &&
+         find_revert_limit(statistics.capacity_bytes(),
+                           {statistics.used_bytes(), statistics.write_limit_bytes()},
+                           {statistics.metadata_bytes(), statistics.metadata_limit_bytes()},
+                           {statistics.memory_bytes(), statistics.memory_limit_bytes()}) ==
+             SpaceResource::kUnknown;
 }
 
 uint64_t get_reserved_metadata_bytes(const NodeState& node) {

@@ -19,6 +19,8 @@ struct ResourceFraction {
 uint64_t count_uncreated_members(const NodeState& node);
 // The resource that is nearest to making `node` refuse writes.
 ResourceFraction find_scarcest_resource(const NodeState& node);
+// False if `node` is full, or makes reverts pause.
+bool has_space_for_revert(const NodeState& node);
 // The metadata that `node` can reach through entries that it may not refuse. Every admission uses
 // this, because a store whose metadata is far above its capacity fails.
 uint64_t get_reserved_metadata_bytes(const NodeState& node);

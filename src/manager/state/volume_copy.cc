@@ -27,8 +27,8 @@ std::string describe_stalled_copy(const ClusterState& state, const GroupEntry& g
   for (const proto::MemberRecord& voter : group.record.voters()) {
     const NodeState& node = state.get_node(voter.node_id());
     if (node.statistics.is_full() ||
-        find_scarcest_resource(node).used_fraction >=
-            (is_clone ? kMaxUsedFractionForCopy : kMaxUsedFractionForRevert)) {
+        (is_clone ? find_scarcest_resource(node).used_fraction >= kMaxUsedFractionForCopy
+                  : !has_space_for_revert(node))) {
       return describe_fullness(node);
     }
     if (is_clone && node.is_down()) {

@@ -220,9 +220,8 @@ uint64_t estimate_unwritten_bytes(const ClusterState& state, const VolumeState& 
   for (size_t index = 0; volume.snapshots.empty() && index < volume.groups.size(); ++index) {
     size_bytes -= std::min(size_bytes, assess_group(state, volume.groups[index]).used_bytes);
   }
-  return std::min(
-      size_bytes,
-      record.size_bytes() - std::min(import_state.applied_offset(), record.size_bytes()));
+  return std::min(size_bytes, record.size_bytes() -
+                                  std::min(import_state.applied_offset(), record.size_bytes()));
 }
 
 // An import of a known size begins only if it fits. Any import stops once it has no space.

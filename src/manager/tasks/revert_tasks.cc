@@ -38,7 +38,7 @@ Result<> check_revertible(const AdminContext& context, const VolumeState& volume
   }
   // A revert may replace an unfinished one.
   return (record.has_revert() ? Result<>{} : check_volume_is_idle(volume)).and_then([&] {
-    return check_revert_space(context.state, volume);
+    return check_revert_space(context.state, volume, /*is_started=*/false);
   });
 }
 
@@ -336,13 +336,11 @@ Result<std::vector<proto::SnapshotName>> select_snapshots(ClusterState& state,
 
 }  // namespace
 
-Result<> check_revert_space(const ClusterState& state, const VolumeState& volume,
-                            double max_used_fraction) {
+Result<> check_revert_space(const ClusterState& state, const VolumeState& volume, bool is_started) {
   for (const GroupEntry& group : volume.groups) {
     for (const proto::MemberRecord& voter : group.record.voters()) {
       const NodeState& node = state.get_node(voter.node_id());
-      if (node.is_up() && (node.statistics.is_full() ||
-                           find_scarcest_resource(node).used_fraction >= max_used_fraction)) {
+      if (node.is_up() && (is_started ? !has_space_for_revert(node) : node.statistics.is_full())) {
         return make_error(ErrorCode::kNoSpace, "no space to revert volume '{}': {}",
                           volume.record.name(), describe_fullness(node));
       }

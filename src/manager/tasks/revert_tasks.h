@@ -4,9 +4,8 @@
 
 namespace steadydisk {
 
-// A revert appends ordinary writes, so it stalls while a node of the volume is full.
-Result<> check_revert_space(const ClusterState& state, const VolumeState& volume,
-                            double max_used_fraction = 1);
+// Fails if a revert cannot start, or with `is_started` if it may be pausing for space.
+Result<> check_revert_space(const ClusterState& state, const VolumeState& volume, bool is_started);
 
 // Starts the revert of detached volumes, and replies once the catalog has recorded it. The groups
 // then do the work, whichever manager leads. It validates the whole request first, and lists

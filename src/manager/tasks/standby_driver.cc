@@ -9,7 +9,6 @@
 #include "base/backoff.h"
 #include "control/job_description.h"
 #include "control/standby_rules.h"
-#include "group/space_level.h"
 #include "manager/jobs/job_dispatcher.h"
 #include "manager/tasks/revert_tasks.h"
 #include "manager/tasks/snapshot_protection.h"
@@ -312,7 +311,7 @@ void StandbyDriver::advance_promotion(StandbyEntry& entry) {
   for (const StandbyMember& member : entry.record.members()) {
     const VolumeState* volume = context_.state.find_volume(member.volume());
     if (volume != nullptr && volume->record.has_revert()) {
-      const Result<> space = check_revert_space(context_.state, *volume, kMaxUsedFractionForRevert);
+      const Result<> space = check_revert_space(context_.state, *volume, /*is_started=*/true);
       entry.last_error = space ? "" : format_job_error(space.error());
       return;
     }

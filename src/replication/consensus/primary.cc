@@ -271,12 +271,11 @@ bool Primary::must_pause_revert(const Mutation& mutation) const {
     return false;
   }
   const NodeContext& node = context_.node;
-  const bool has_space =
-      node.store.find_resource_above(kMaxUsedFractionForRevert) == SpaceResource::kUnknown &&
-      std::ranges::all_of(streams_, [&](const AppendStream& stream) {
-        return stream.is_lagging() ||
-               node.transport.has_peer_space_for_revert(stream.get_backup().node_id);
-      });
+  const bool has_space = node.store.find_revert_limit() == SpaceResource::kUnknown &&
+                         std::ranges::all_of(streams_, [&](const AppendStream& stream) {
+                           return stream.is_lagging() || node.transport.has_peer_space_for_revert(
+                                                             stream.get_backup().node_id);
+                         });
   const BlockRange blocks = mutation.blocks;
   // A write that replaces only data which no snapshot retains frees as much as it takes.
   return !has_space &&

@@ -47,7 +47,7 @@ class Transport {
   virtual bool has_send_capacity(NodeId node_id) const = 0;
   // kAvailable while the peer is not connected.
   virtual SpaceLevel get_peer_space_level(NodeId node_id) const = 0;
-  // False while the connected peer has reached kMaxUsedFractionForRevert.
+  // False while the connected peer has reached a limit of find_revert_limit().
   virtual bool has_peer_space_for_revert(NodeId /*node_id*/) const { return true; }
 };
 

@@ -17,8 +17,15 @@ constexpr uint32_t kMaxBackoffFactor = 8;
 constexpr size_t kStepsPerSave = 64;
 
 bool has_space_for_copy(const BlockStore& store) {
+  const auto statistics = store.get_statistics();
+  const auto has_space = [](uint64_t used_bytes, uint64_t limit_bytes) {
+    return static_cast<double>(used_bytes) <
+           kMaxUsedFractionForCopy * static_cast<double>(limit_bytes);
+  };
   return store.get_space_level() == SpaceLevel::kAvailable &&
-         store.find_resource_above(kMaxUsedFractionForCopy) == SpaceResource::kUnknown;
+         has_space(statistics.used_bytes, statistics.capacity_bytes) &&
+         has_space(statistics.metadata_bytes, statistics.metadata_limit_bytes) &&
+         has_space(statistics.memory_bytes, statistics.memory_limit_bytes);
 }
 
 BaseState get_base_state(const MemberContext& context) {

@@ -162,10 +162,11 @@ class FullClusterOperationTest : public FillerFixture {
     }
     world.run_for(1s);
   }
-  // Leaves the nodes 1 MiB below kMaxUsedFractionForRevert.
+  // Leaves the nodes 1 MiB below the limit of a revert.
   void start_stalled_revert() {
     const proto::NodeInfo node = get_status().nodes(0);
-    const uint64_t target_bytes = node.statistics().capacity_bytes() * 9 / 10 - (1 << 20);
+    const uint64_t target_bytes =
+        node.statistics().write_limit_bytes() - node.statistics().capacity_bytes() / 20 - (1 << 20);
     for (uint64_t used_bytes = node.statistics().used_bytes(); used_bytes < target_bytes;
          used_bytes += kChunkBytes) {
       ASSERT_TRUE(extend_filler());
@@ -213,8 +214,8 @@ TEST_F(FullClusterOperationTest, EachOperationIsRefusedAtOnceOrFinishes) {
 
 TEST_F(FullClusterOperationTest, StalledRevertLeavesSpaceForOtherVolumes) {
   start_stalled_revert();
-  for (uint64_t count = get_status().nodes(0).statistics().capacity_bytes() / 25 / kChunkBytes; count > 0;
-       --count) {
+  for (uint64_t count = get_status().nodes(0).statistics().capacity_bytes() / 25 / kChunkBytes;
+       count > 0; --count) {
     ASSERT_TRUE(extend_filler()) << count << " writes remain";
   }
 }
