@@ -57,6 +57,13 @@ def process_cluster():
         yield ProcessCluster(stack)
 
 
+@pytest.fixture
+def isolated_cluster(process_cluster: ProcessCluster) -> ProcessCluster:
+    """A cluster that is not yet started. It and the test have their own network namespace."""
+    process_cluster.resource_stack.enter_context(enter_network_namespace())
+    return process_cluster
+
+
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory):
     """A running cluster for tests that inject no fault. None of its processes may exit."""
@@ -65,13 +72,6 @@ def shared_cluster(tmp_path_factory):
         initial_pids = cluster.get_pids()
         yield cluster
         assert cluster.get_pids() == initial_pids
-
-
-@pytest.fixture
-def isolated_cluster(process_cluster: ProcessCluster) -> ProcessCluster:
-    """A cluster that is not yet started. It and the test have their own network namespace."""
-    process_cluster.resource_stack.enter_context(enter_network_namespace())
-    return process_cluster
 
 
 @pytest.fixture

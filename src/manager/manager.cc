@@ -38,6 +38,12 @@ Manager::Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options,
 
 Manager::~Manager() = default;
 
+void Manager::stop_service(Callback<> on_done) {
+  stop_leading();
+  election_.reset();
+  control_hosts_->announce_stop(std::move(on_done));
+}
+
 void Manager::start_campaign() {
   create_writer();
   mirror_ = std::make_unique<CatalogMirror>(
@@ -149,15 +155,8 @@ void Manager::load_catalog() {
     });
   };
   if (catalog->cluster->is_restoring()) {
-    auto finish_restore = [this, restart_leading,
-                           is_from_backup = catalog->cluster->is_from_backup()] {
-      if (is_from_backup) {
-        control_hosts_->erase_silent_managers();
-      }
-      restart_leading();
-    };
     restorer_ = std::make_unique<CatalogRestorer>(runtime_.loop, *server_, *writer_,
-                                                  std::move(*catalog), finish_restore);
+                                                  std::move(*catalog), restart_leading);
     server_->set_observer(restorer_.get());
     return;
   }

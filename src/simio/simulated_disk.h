@@ -65,6 +65,8 @@ class SimulatedDisk {
   // While the disk hangs, no operation takes effect or completes.
   void set_hanging(bool is_hanging);
   bool is_hanging() const { return is_hanging_; }
+  // The same for writes and flushes only.
+  void set_writes_hanging(bool are_hanging);
   // Each sector that is not durable keeps one of the values it has had since it last was.
   // One of them may be garbled instead. With kBlock, half of the power losses rather damage up to
   // one block of each write that is not durable. Operations in flight never complete.
@@ -105,6 +107,7 @@ class SimulatedDisk {
 
   void submit_operation(Operation operation);
   void schedule_operation(uint64_t id);
+  void reschedule_operations();
   void complete_operation(uint64_t id);
   void abandon_operations(const OpenDevice* device);
   // At most one block of each write that is not durable.
@@ -127,6 +130,7 @@ class SimulatedDisk {
   Statistics statistics_;
   Callback<std::span<const std::byte>> on_block_durable_ = [](auto) {};
   bool is_hanging_ = false;
+  bool are_writes_hanging_ = false;
   Duration idle_time_{};  // The elapsed time at which the FIFO queue becomes empty.
   Image image_;
   std::map<uint64_t, std::vector<OverwrittenBlock>> volatile_history_;

@@ -97,7 +97,8 @@ StoreStatistics DeviceBlockStore::get_statistics() const {
                                           core_->metadata_scrubber->get_damaged_block_count(),
           .metadata_capacity_bytes = account.metadata.capacity_bytes,
           .history_bytes = core_->state.get_usage().history_bytes,
-          .is_device_unreadable = core_->device.get_probe().is_device_unreadable()};
+          .is_device_unreadable = core_->device.get_probe().is_device_unreadable(),
+          .write_stall_seconds = core_->device.get_probe().get_write_stall_seconds()};
 }
 
 }  // namespace steadydisk

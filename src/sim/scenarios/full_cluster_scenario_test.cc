@@ -164,6 +164,7 @@ class FullClusterOperationTest : public FillerFixture {
   }
   // Leaves the nodes 1 MiB below the limit of a revert.
   void start_stalled_revert() {
+    world.run_for(2s);  // For the nodes' reports.
     const proto::NodeInfo node = get_status().nodes(0);
     const uint64_t target_bytes =
         node.statistics().write_limit_bytes() - node.statistics().capacity_bytes() / 20 - (1 << 20);
@@ -255,6 +256,28 @@ TEST_F(FullClusterOperationTest, StalledRevertFinishesOnceSpaceIsFreed) {
   ASSERT_EQ(get_failure("delete_snapshots" + kNew), "");
   world.run_for(10s);
   EXPECT_THAT(get_failure("abort_reverts" + kOld), HasSubstr("no unfinished revert"));
+  ASSERT_EQ(get_failure("attach_volumes { names: 'v' gateway: 'gateway0' }"), "");
+  volume = open_export("v");
+  acknowledged_seeds.fill(1);
+  EXPECT_TRUE(verify_volume());
+}
+
+TEST_F(FullClusterOperationTest, RevertThatOnlyReplacesUnsharedDataFinishesOnFullNodes) {
+  fill_all_but_one_mebibyte();
+  volume.reset();
+  ASSERT_EQ(get_failure("detach_volumes { names: 'v' }"), "");
+  for (const auto& node : cluster.get_nodes()) {
+    node->get_disk().get_options().extra_read_delay = 2s;
+  }
+  // The live volume shares this snapshot's blocks, so the deletion frees nothing.
+  ASSERT_EQ(get_failure("delete_snapshots" + kNew), "");
+  ASSERT_EQ(get_failure("revert_volumes" + kOld), "");
+  fill_cluster();
+  ASSERT_THAT(get_volume("v").copy().stall_cause(), HasSubstr("full"));
+  for (const auto& node : cluster.get_nodes()) {
+    node->get_disk().get_options().extra_read_delay = {};
+  }
+  world.run_for(10s);
   ASSERT_EQ(get_failure("attach_volumes { names: 'v' gateway: 'gateway0' }"), "");
   volume = open_export("v");
   acknowledged_seeds.fill(1);
