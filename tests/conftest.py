@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import resource
 import shutil
+from typing import Iterator
 
 import pytest
 
@@ -70,3 +72,11 @@ def shared_cluster(tmp_path_factory):
         initial_pids = cluster.get_pids()
         yield cluster
         assert cluster.get_pids() == initial_pids
+
+
+@pytest.fixture
+def raise_file_limit() -> Iterator[None]:
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+    yield
+    resource.setrlimit(resource.RLIMIT_NOFILE, limits)

@@ -32,6 +32,14 @@ SpaceResource SpaceAccount::get_scarcest_resource() const {
              : SpaceResource::kMemory;
 }
 
+SpaceResource SpaceAccount::find_revert_limit() const {
+  return steadydisk::find_revert_limit(
+      geometry.slot_count,
+      {geometry.slot_count - free_slot_count, geometry.get_write_limit_slot_count()},
+      {metadata.used_bytes, metadata.get_limit_bytes(ResourceThreshold::kFull)},
+      {memory.used_bytes, memory.get_limit_bytes(ResourceThreshold::kFull)});
+}
+
 Result<> SpaceAccount::check_space(size_t slot_count,
                                    std::optional<ResourceUsage::Threshold> threshold) const {
   if (slot_count > free_slot_count) {

@@ -1,6 +1,5 @@
 """Encrypted volumes and their key providers."""
 
-
 import pytest
 
 from known_issues.expectations import STALL_SECONDS, expect_replies, expect_success, fails_always
