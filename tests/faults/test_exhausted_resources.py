@@ -1,4 +1,4 @@
-"""Power losses after which intact data is not served."""
+"""Background work and logs that take the space or the buffers of guests."""
 
 import os
 import time
@@ -6,16 +6,34 @@ import time
 import nbd
 import pytest
 
-from known_issues.expectations import STALL_SECONDS, expect_true, fails_sometimes, poll_until
+from known_issues.backup_steps import (
+    add_directory_repository, create_backup, create_database, run_backup_command,
+    start_backup_cluster)
+from known_issues.expectations import STALL_SECONDS, expect_success, expect_true, poll_until
 from known_issues.network_faults import (
     FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
-from known_issues.steps import OLD_BLOCK, create_volumes
+from known_issues.steps import (
+    OLD_BLOCK, create_volumes, get_highest_usage, list_volume_names, wait_until_stored)
 from support.cluster import MIB, run_steadydisk
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 
-@fails_sometimes
+def test_drain_does_not_fill_the_metadata_of_other_nodes(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(manager_settings={"rebalance_delay": "1s"})
+    cluster.create_attached_volume("db", 32 * MIB)
+    for index in range(66):  # They take about 80% of each node's metadata.
+        cluster.run_command("volume", "create", f"thin-{index}", "--size", "256GiB", check=False)
+    if (cluster.run_command("snapshot", "create", "db@before", check=False).returncode
+            or cluster.run_command("node", "drain", "node-3", "--no-wait", check=False).returncode):
+        return
+    poll_until(lambda: get_highest_usage(cluster, "metadata_bytes", "metadata_limit_bytes") > 0.92,
+               60)
+
+    expect_success(cluster.run_command("snapshot", "create", "db@after", check=False))
+
+
 @pytest.mark.usefixtures("raise_file_limit")
 def test_writes_resume_without_a_manager_after_a_partition_and_a_power_loss(
         isolated_cluster: ProcessCluster) -> None:
@@ -67,3 +85,16 @@ def test_writes_resume_without_a_manager_after_a_partition_and_a_power_loss(
     has_resumed = poll_until(have_all_replies, 2 * STALL_SECONDS)
     stalled_count = sum(client.handle.aio_in_flight() > 0 for client in clients)
     expect_true(has_resumed, f"every node runs, but {stalled_count=} volumes have no reply")
+
+
+def test_restore_that_does_not_fit_is_refused(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    start_backup_cluster(cluster, capacity_bytes=96 * MIB)
+    add_directory_repository(cluster, cluster.directory / "repository")
+    create_database(cluster, 44 * MIB)
+    create_backup(cluster, "db@first")
+    wait_until_stored(cluster, 44 * MIB)
+
+    result = run_backup_command(cluster, "restore", "db@first", "copy", check=False)
+    assert result.returncode == 1 and "no space for an import" in result.stderr
+    assert list_volume_names(cluster) == ["db"]
