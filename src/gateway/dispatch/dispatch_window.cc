@@ -100,7 +100,7 @@ double DispatchWindow::compute_min_limit() const {
   const double base_count = base_load_.get_rate() * std::min(seconds, kMaxBaseSeconds);
   const double base_cost = kBaseRequestCost * (base_count + std::sqrt(base_count));
   // Under overload, several small pieces must stay in flight to share packets and journal writes.
-  return std::max(std::min<double>(kMinRate * seconds, kPieceCost),
+  return std::max(flow_count_ * std::min<double>(kMinRate * seconds, kPieceCost),
                   std::min<double>(base_cost, kMaxLimit));
 }
 

@@ -63,8 +63,10 @@ class DispatchWindow {
     size_t node_count = 1;      // Of the primaries that the gateway has used.
   };
 
-  DispatchWindow(size_t queued_cost, size_t initial_limit)
+  // The window keeps the minimum limits of `flow_count` flows.
+  DispatchWindow(size_t queued_cost, size_t initial_limit, size_t flow_count = 1)
       : queued_cost_(static_cast<double>(queued_cost)),
+        flow_count_(static_cast<double>(flow_count)),
         limit_(static_cast<double>(initial_limit)) {}
 
   // When a piece may start, or Instant::max() if another must end first. A limit below `cost`
@@ -91,6 +93,7 @@ class DispatchWindow {
   void adapt_limit(const Sample& sample, Duration interval, Instant now);
 
   double queued_cost_;
+  double flow_count_;
   double limit_;
   size_t in_flight_cost_ = 0;
   size_t dispatched_cost_ = 0;   // In flight at the last dispatch: a drain must not cut the limit.

@@ -92,7 +92,7 @@ class SharedWindow {
   void schedule_turns();
 
   EventLoop& loop_;
-  DispatchWindow window_{kQueuedCost, DispatchWindow::kBurstLimit};
+  DispatchWindow window_{kQueuedCost, DispatchWindow::kBurstLimit, kFlowCount};
   Duration mean_latency_ = 10ms;
   RecentRate queued_cost_;       // By Little's law, the rate of cost times delay.
   Duration undeferred_delay_{};  // The recent queueing delay of the pieces that are not deferrable.

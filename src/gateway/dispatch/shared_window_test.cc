@@ -135,6 +135,12 @@ TEST_F(SharedWindowDelayTest, LargeRequestsKeepAShortQueue) {
   EXPECT_LT(measure_cost_in_flight({.request_bytes = 1 << 20, .delay = 1500us}), 256 << 10);
 }
 
+// With fewer pieces in flight than kFlowCount separate flows keep, slow nodes would be idle.
+TEST_F(SharedWindowDelayTest, LongDelayLeavesOnePieceForEachFlow) {
+  EXPECT_EQ(measure_cost_in_flight({.request_bytes = 1 << 20, .delay = 20ms}),
+            SharedWindow::kFlowCount * get_transfer_cost(kMaxPieceBytes));
+}
+
 TEST_F(SharedWindowDelayTest, DeferralAtANodeIsNoQueueingDelay) {
   EXPECT_GT(measure_cost_in_flight({.delay = 1ms, .deferral_delay = 4ms}), 3 << 20);
 }
