@@ -325,7 +325,7 @@ void StandbyDriver::advance_promotion(StandbyEntry& entry) {
   for (const StandbyMember& member : entry.record.members()) {
     const VolumeState* volume = context_.state.find_volume(member.volume());
     if (volume != nullptr && volume->record.has_revert()) {
-      const Result<> space = check_revert_space(context_.state, *volume);
+      const Result<> space = check_revert_space(context_.state, *volume, /*is_started=*/true);
       entry.last_error = space ? "" : format_job_error(space.error());
       return;
     }
