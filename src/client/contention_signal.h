@@ -13,7 +13,9 @@ namespace steadydisk {
 class ContentionSignal {
  public:
   void record_sensitive_request(Instant now) { local_rate_.add_amount(1, now); }
-  void record_node_report(uint32_t rate, Instant now) { remote_rate_.record_rate(rate, now); }
+  void record_node_report(NodeId node_id, uint32_t rate, Instant now) {
+    remote_rate_.record_rate(rate, now, node_id);
+  }
 
   Ping make_ping(uint64_t token, Instant now) const {
     const uint32_t rate = get_local_rate(now);

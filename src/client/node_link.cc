@@ -242,7 +242,7 @@ void NodeLink::handle_message(NodeConnection& connection, Message&& message) {
       device_delay_time_ = now;
     }
     if constexpr (std::same_as<Body, Pong>) {
-      pool_.contention_.record_node_report(body.sensitive_request_rate, now);
+      pool_.contention_.record_node_report(estimate_.node_id, body.sensitive_request_rate, now);
     }
     if constexpr (std::same_as<Body, Echo>) {
       if (pool_.on_echo) {
