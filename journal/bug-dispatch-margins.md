@@ -41,3 +41,4 @@ It now falls to the highest later report. `PeakRequestRateTest` shows it. None o
 | --- | --- | --- |
 | `BulkVolumeYieldsOnlyWhileAnotherGatewayHasSmallRequests` with large reads, which compares means of 20 requests | 2 of 40 | 1 of 40 |
 | `DelayedGatewayTest.BaseLoadHasNoGrowingBacklog`, whose slowest read takes 4.8 s against a bound of 4 s | Seeds 2 and 6 of 0 to 15 | The same two |
+| `LargeWriteFairnessTest.DelayOfAnotherGatewayIsBoundedInEveryWindow` | 7 of 16 | 2 of 16 |
