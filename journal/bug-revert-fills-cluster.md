@@ -18,5 +18,5 @@ Refusing the revert itself was rejected: the manager does not know which blocks 
 `RevertThatAddsNoDataFinishesOnNearlyFullNodes` guards the exception. The fixture's stalled revert now starts 1 MiB below that limit, instead of 1 MiB below the write limit.
 
 **Cost and limits.** A revert that would have fitted between 90% and 95% pauses. A standby's import stops at 90% too, so the revert that replaces an unfinished import
-is exempt, and can still fill the nodes. A primary of an earlier release does not pause, and a backup of one announces only that it is full. A restore reads each
+is exempt, and can still fill the nodes. [Small reverts and promotions](bug-small-revert-stalls.md) may pass the limit too. A primary of an earlier release does not pause, and a backup of one announces only that it is full. A restore reads each
 pack's index twice. A stream has no known size, so its import can pass 90% by what it writes between two reports.

@@ -145,3 +145,34 @@ def test_partly_imported_standby_is_promoted_on_full_nodes(make_cluster: MakeClu
                "the manager knows that the nodes are full")
 
     expect_promotion(target)
+
+
+def test_standby_with_imported_trims_is_promoted_on_nearly_full_nodes(
+        make_cluster: MakeCluster) -> None:
+    source, target = start_sites(make_cluster)
+    source.run_command("volume", "create", *NAMES, "--size", MIB, *GROUP)
+    first, second = (attach_volume(source, name) for name in NAMES)
+    source.write_export(first, data := os.urandom(MIB))
+    create_backup(source, *GROUP, "first")
+    target.run_command("standby", "create", *GROUP, *OFFSITE, *MAX_LAG)
+    target.kill_processes("worker-0")
+    with source.open_export(first) as handle:
+        handle.trim(MIB, 0)  # Restoring it exceeds the budget of a small revert.
+    source.write_export(second, block := os.urandom(len(NEW_BLOCK)))
+    create_backup(source, *GROUP, "second")
+    corrupt_block(source, block)  # It holds the second volume back.
+    target.start_process("worker-0")
+    wait_until(lambda: "corrupt" in (get_standby(target)["last_error"] or ""),
+               "only the first volume has imported the second backup")
+    target.create_attached_volume("filler", 128 * MIB)
+    step_bytes, filled_bytes = MIB // 4, 0
+    with target.open_export("filler") as handle:
+        with pytest.raises(nbd.Error):
+            while True:
+                handle.pwrite(os.urandom(step_bytes), filled_bytes)
+                filled_bytes += step_bytes
+        handle.trim(2 * MIB, 0)  # The nodes remain above 90%.
+
+    expect_promotion(target)
+    with target.open_export(attach_volume(target, NAMES[0])) as handle:
+        assert handle.pread(MIB, 0) == data

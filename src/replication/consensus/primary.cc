@@ -19,6 +19,7 @@ constexpr Duration kUpdateApplyTimeout = 100ms;
 constexpr size_t kMaxWaiterCount = 8192;
 // Retries of control operations each append an entry, so a group without a quorum limits them.
 constexpr size_t kMaxControlWaiterCount = 16;
+constexpr uint64_t kMaxRevertBudgetBytes = 16 << 20;
 
 size_t get_data_size(const LogEntry& entry) {
   const Mutation* mutation = entry.get_mutation();
@@ -42,6 +43,22 @@ bool is_replacing_revert_write(const MemberContext& context, const Mutation& mut
          !context.stored.is_trim_retaining(mutation.blocks) &&
          context.stored.list_allocated_blocks(mutation.blocks, context.log.get_applied_index())
              .contains_all({{mutation.blocks.first, mutation.blocks.get_end()}});
+}
+
+// An import stops at the limit of a revert, so the revert that undoes one may exceed that limit. In
+// a consistency group's promotion, the reverted volume can have finished its import.
+bool has_imported_contents(const GroupHead& head) {
+  return head.catalog_mark && (head.catalog_mark->is_import_unfinished ||
+                               head.catalog_mark->import_base_epoch == kStandbyImportEpoch);
+}
+
+// What a group's revert may add beyond find_revert_limit(), so that a small one finishes. A
+// volume's groups share a tenth of the data space that the limit leaves to other volumes.
+uint64_t get_revert_budget_bytes(const MemberContext& context) {
+  const uint32_t group_count =
+      context.get_metadata().label.layout.get_group_count(context.log.get_head().volume_size_bytes);
+  const uint64_t volume_budget_bytes = context.node.store.get_statistics().capacity_bytes / 200;
+  return std::min(volume_budget_bytes / std::max(group_count, 1U), kMaxRevertBudgetBytes);
 }
 
 }  // namespace
@@ -215,13 +232,17 @@ std::optional<Reason> Primary::append_mutation(Mutation&& mutation) {
     count_rare_path<"replication.uncommitted_limit_reached">();
     return busy_reason;
   }
+  const size_t excess_bytes = exceeds_revert_limit(mutation) ? mutation.data.size() : 0;
   if (!(is_mutation_admissible(mutation, level) || is_shrinking_trim(context_, mutation) ||
         (level < SpaceLevel::kCritical && is_replacing_revert_write(context_, mutation))) ||
-      must_pause_revert(mutation) || !append_operation(std::move(mutation))) {
+      (excess_bytes != 0 &&
+       revert_excess_bytes_ + excess_bytes > get_revert_budget_bytes(context_)) ||
+      !append_operation(std::move(mutation))) {
     count_rare_path<"replication.write_refused_for_space">();
     return context_.node.get_time() < context_.node.space_wait_deadline ? busy_reason
                                                                         : Reason::kNoSpace;
   }
+  revert_excess_bytes_ += excess_bytes;
   return std::nullopt;
 }
 
@@ -271,12 +292,11 @@ SpaceLevel Primary::find_highest_space_level() const {
   return level;
 }
 
-// Only the Reverter writes while the log is reverting. An import stops at the same limit, so the
-// revert that replaces an unfinished one may exceed it, or it could never free the import's data.
-bool Primary::must_pause_revert(const Mutation& mutation) const {
+// Only the Reverter writes while the log is reverting.
+bool Primary::exceeds_revert_limit(const Mutation& mutation) const {
   const GroupHead& head = context_.log.get_head();
   if (!head.is_reverting() || mutation.kind != Mutation::Kind::kWrite ||
-      (head.catalog_mark && head.catalog_mark->is_import_unfinished)) {
+      has_imported_contents(head)) {
     return false;
   }
   const NodeContext& node = context_.node;
@@ -296,6 +316,9 @@ Result<> Primary::append_operation(Operation operation) {
     last_control_index_ = index;
   } else if (std::get<Mutation>(operation).kind == Mutation::Kind::kEmpty) {
     last_empty_index_ = index;
+  }
+  if (std::holds_alternative<Fence>(operation)) {
+    revert_excess_bytes_ = 0;
   }
   const bool is_membership = std::holds_alternative<Membership>(operation);
   STEADYDISK_CHECK(!is_membership || context_.log.is_membership_committed(),

@@ -231,6 +231,29 @@ TEST_F(FullClusterOperationTest, RevertThatAddsNoDataFinishesOnNearlyFullNodes) 
   EXPECT_FALSE(get_volume("v").has_copy());
 }
 
+TEST_F(FullClusterOperationTest, SmallRevertsFinishOnNearlyFullNodes) {
+  // Each revert adds one chunk, because another snapshot retains the replaced one.
+  const Seeds new_seeds = acknowledged_seeds;
+  ASSERT_TRUE(write_chunk(0, 3));
+  const std::string newest = " { names { volume: 'v' snapshot: 'newest' } }";
+  ASSERT_EQ(get_failure("create_snapshots" + newest), "");
+  ASSERT_TRUE(write_chunk(1, 4));
+  const std::string last = " { names { volume: 'v' snapshot: 'last' } }";
+  ASSERT_EQ(get_failure("create_snapshots" + last), "");
+  fill_all_but_one_mebibyte();
+  volume.reset();
+  ASSERT_EQ(get_failure("detach_volumes { names: 'v' }"), "");
+  for (const std::string& selection : {newest, kNew}) {
+    ASSERT_EQ(get_failure("revert_volumes" + selection), "");
+    world.run_for(10s);
+    ASSERT_FALSE(get_volume("v").has_copy()) << selection;
+  }
+  ASSERT_EQ(get_failure("attach_volumes { names: 'v' gateway: 'gateway0' }"), "");
+  volume = open_export("v");
+  acknowledged_seeds = new_seeds;
+  EXPECT_TRUE(verify_volume());
+}
+
 TEST_F(FullClusterOperationTest, StalledRevertCanBeAborted) {
   start_stalled_revert();
   EXPECT_THAT(get_failure("delete_snapshots" + kOld), HasSubstr("snapshot revert --abort v@old"));
