@@ -10,3 +10,6 @@
 | A resumed restore left its volume outside the consistency group. | Only the creation used the group. | The manager refuses that restore. | `ImportJobTest.RestoreDoesNotResumeAnImportOutsideItsConsistencyGroup` |
 | A prune reported success without a removal when a manager of 0.3.0 took over. | The selection was a successful result. | It carries a transient error, which only that release obeys. | Only the tester's script |
 | One prune of 100 volumes used up a full directory's reserve, and none could run again. | Each wrote two tombstones, and freed one manifest. | Only a prune that deletes at least as many files as it writes may use the reserve. | `AttemptTest.OnlyAPruneThatFreesSpaceUsesTheReserve` |
+
+The last rule first refused `prune --id` of a lost manifest, which every other prune of that volume needs. A tester (a model) of the fix found that,
+and such a prune now gets the reserve (`AttemptTest.RemovalOfALostBackupUsesTheReserve`).

@@ -19,3 +19,6 @@ measure of progress, since a compaction does not change it.
 **Test.** `JobTest.BlockedAttemptsTakeOnlyTheSlotsOfTheirRepository` and `test_hung_repository_does_not_block_another`.
 
 **Cost.** A worker can hold the threads and buffers of `jobs` attempts for each repository that is hung or very slow.
+
+**Regression**, found by a tester (a model) of this fix: one blocked job made the dispatcher delay its repository's whole queue by 10 s. That delay now
+needs every slot to be blocked (`JobTest.OneBlockedAttemptLeavesTheOtherSlotBusy`).

@@ -7,8 +7,8 @@ volume stayed attached.
 
 **Cause.** The revision travels in `issue_clock`, which the parameters' hash omits.
 
-**Fix.** The ledger compares it with the clock in its record. The hash is unchanged, so stored records stay valid.
+**Not fixed.** The ledger refused a repetition with another revision. An independent review (by a model) showed that this breaks a client that follows
+0.3.0's manual: after a lost reply it reads the volume again, repeats the id with the newer revision, and got a definite failure for a change that had
+happened. The ledger cannot tell that from a reuse, so the change was undone, and the manual states the rule.
 
-**Test.** `test_request_id_is_not_reused_with_another_revision`.
-
-**Cost and limits.** A client that reads the revision again for each repetition gets INVALID_ARGUMENT.
+**Test.** `test_request_id_is_not_reused_with_another_revision`, an expected failure.

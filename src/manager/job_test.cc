@@ -605,6 +605,23 @@ TEST_F(JobTest, BlockedAttemptsTakeOnlyTheSlotsOfTheirRepository) {
   EXPECT_THAT(other.jobs, SizeIs(2));
 }
 
+TEST_F(JobTest, OneBlockedAttemptLeavesTheOtherSlotBusy) {
+  std::string selections;
+  for (int index = 0; index < 600; ++index) {
+    selections += fmt::format("selections {{ volume: 'w{}' }} ", index);
+  }
+  run_request("start_jobs { repository: 'r' verifications {" + selections + "} }");
+  world_.run_for(1s);
+  worker_.blocking_times[worker_.jobs.begin()->first] =
+      worker_.process.get_runtime().loop.get_time();
+  world_.run_for(7s);
+  for (int count = 0; count < 5; ++count) {
+    ASSERT_THAT(worker_.jobs, SizeIs(2));
+    worker_.finish_attempt(worker_.jobs.rbegin()->first);
+    world_.run_for(500ms);
+  }
+}
+
 TEST_F(JobTest, PruneLearnsOfTheDamageInAnotherLineageAlsoAfterAFailover) {
   complete_backup("a");
   start_backups("snapshots { volume: 'v1' snapshot: 'a' }");

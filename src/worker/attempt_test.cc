@@ -218,6 +218,19 @@ TEST_F(AttemptTest, OnlyAPruneThatFreesSpaceUsesTheReserve) {
   EXPECT_EQ(run_attempt().totals().backup_count(), 2);
 }
 
+TEST_F(AttemptTest, RemovalOfALostBackupUsesTheReserve) {
+  assignment_.mutable_repository()->set_url("file:///r");
+  ASSERT_TRUE(reserve_prune_space(assignment_.repository(), store_));
+  store_.objects.erase(get_manifest_key(2));
+  store_.max_object_count = store_.objects.size();
+  assign_prune(proto::JobAssignment::REMOVE).add_removals()->set_id(lineage_ + "/2");
+  get_state().add_backup_job_numbers(2);
+  get_state().add_removed_job_numbers(2);
+  get_state().set_first_tracked_job_number(9);
+  EXPECT_EQ(get_job_status(run_attempt()).error().code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(lacks_prune_space(assignment_.repository(), store_));
+}
+
 TEST_F(AttemptTest, VerificationSkipsNoBackupThatItsListingsOmit) {
   ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {}, 0));
   for (int complete_count = 0; complete_count < 3; ++complete_count) {

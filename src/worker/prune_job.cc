@@ -227,13 +227,15 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
     return result;
   }
   // Only a prune that deletes as many files as it writes may use the reserve, or it would run out.
+  // The removal of a lost backup by its id may too, because it precedes every other prune.
   const Result<repository::GarbageCount> garbage =
       Lineage::load_lineage(attempt.store, volume.lineage()).and_then([&](const Lineage& lineage) {
         return repository::count_garbage(lineage, options.first_job_number, removal.job_numbers);
       });
   const bool is_unnecessary = garbage && garbage->object_count == 0 && removal.job_numbers.empty();
-  if (!is_unnecessary && (!garbage || garbage->object_count + garbage->tombstone_count >=
-                                          repository::kTombstonesPerPrune)) {
+  if (!is_unnecessary &&
+      (!garbage || has_only_ids(attempt.get_job().prune()) ||
+       garbage->object_count + garbage->tombstone_count >= repository::kTombstonesPerPrune)) {
     result = has_reserve ? result : remove_backups();
     if (!result && result.error().code == ErrorCode::kNoSpace &&
         release_prune_space(attempt.store)) {

@@ -144,16 +144,12 @@ def test_repeated_request_has_one_effect_and_the_same_answer(secure):
         ("DeleteVolume", dict(name="red/a")),
     ]
 
-    first_revisions = {}
-
-    def read_revision():
-        return max((volume.revision for volume in client.list_items("volumes")), default=0)
-
     def send_request(index):
         method, fields = requests[index]
         if not method.startswith("Create"):
-            fields = dict(fields,
-                          expected_revision=first_revisions.setdefault(index, read_revision()))
+            # A repetition gets the first answer, although its revision is newer.
+            revisions = [volume.revision for volume in client.list_items("volumes")]
+            fields = dict(fields, expected_revision=max(revisions, default=0))
         call = client.start_call(method, request_id=str(index), **fields)
         return call.code().name, call.details() if call.exception() else call.result()
     answers = [send_request(index) for index in range(len(requests))]
@@ -167,10 +163,6 @@ def test_repeated_request_has_one_effect_and_the_same_answer(secure):
     volumes = cluster.query_json("volume", "list")
     for index, answer in enumerate(answers):
         assert send_request(index) == answer
-        method, fields = requests[index]
-        if index in first_revisions:
-            assert client.get_code(method, request_id=str(index), expected_revision=read_revision(),
-                                   **fields) == "INVALID_ARGUMENT"
         assert cluster.query_json("volume", "list") == volumes
     assert client.get_code("DeleteVolume", request_id="1", name="red/a") == "INVALID_ARGUMENT"
     assert client.get_code("DeleteVolume", request_id="x" * 129, name="red/a") == "INVALID_ARGUMENT"

@@ -6,6 +6,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, Iterator, NamedTuple
 
 import grpc
+
 import pytest
 
 from support.api import ApiClient
@@ -185,17 +186,3 @@ def test_previous_api_daemon_serves_changes_until_finalization(
 
     assert client.get_code("DeleteVolume", request_id="2", name="db") == "UNIMPLEMENTED"
     assert [volume.name for volume in client.list_items("volumes")] == ["db"]
-
-
-def test_request_id_is_not_reused_with_another_revision(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    api = ApiClient(cluster.add_api_daemon(), None)
-    cluster.stack.callback(api.channel.close)
-    cluster.create_attached_volume("db", MIB)
-    api.change_volume("DetachVolume", "db", request_id="detach", force=True)
-    api.change_volume("AttachVolume", "db", request_id="attach", gateway="gateway-0")
-
-    code = api.get_code("DetachVolume", name="db", request_id="detach", force=True,
-                        expected_revision=api.read_revision("db"))
-    assert code == "INVALID_ARGUMENT", f"the call gives {code=}"

@@ -187,10 +187,14 @@ bool JobDispatcher::is_silent(const Worker& worker) const {
   return context_.leader.get_time() - worker.heartbeat_time > kReconnectTimeout;
 }
 
+size_t JobDispatcher::count_blocked_threads(const Worker& worker, const std::string& repository) {
+  const auto blocked = worker.blocked_thread_counts.find(repository);
+  return blocked == worker.blocked_thread_counts.end() ? 0 : blocked->second;
+}
+
 size_t JobDispatcher::count_free_slots(const Worker& worker, bool is_query,
                                        const std::string& repository) const {
-  const auto blocked = worker.blocked_thread_counts.find(repository);
-  const size_t blocked_count = blocked == worker.blocked_thread_counts.end() ? 0 : blocked->second;
+  const size_t blocked_count = count_blocked_threads(worker, repository);
   const size_t limit = is_query ? std::min(kQuerySlotCount, worker.slot_count) : worker.slot_count;
   // Slow uploads in all other slots must not keep a query waiting.
   const size_t used_count =
@@ -228,14 +232,15 @@ void JobDispatcher::dispatch_jobs(bool selects_queries) {
       ++(selects_queries ? selected.second.query_count : selected.second.job_count);
     }
   }
-  // A delay reorders the jobs, so only a step that has reached its bound has one.
-  const bool has_blocked_worker = std::ranges::any_of(
-      workers_, [](const auto& item) { return !item.second.blocked_thread_counts.empty(); });
   for (JobEntry* entry : skipped_entries) {
-    context_.queue.defer_job(*entry,
-                             has_blocked_worker && skipped_entries.size() == kMaxSkippedJobCount
-                                 ? kBlockedJobDelay
-                                 : 0s);
+    // A delay reorders the jobs and can leave slots idle, so it is only for a hung repository.
+    const bool is_hung = std::ranges::all_of(workers_, [&](const auto& item) {
+      const Worker& worker = item.second;
+      return is_silent(worker) ||
+             count_blocked_threads(worker, entry->record.job().repository()) >= worker.slot_count;
+    });
+    context_.queue.defer_job(
+        *entry, is_hung && skipped_entries.size() == kMaxSkippedJobCount ? kBlockedJobDelay : 0s);
   }
 }
 

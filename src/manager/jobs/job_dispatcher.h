@@ -47,6 +47,7 @@ class JobDispatcher {
   // Why `worker` cannot run `job`, or empty.
   std::string find_missing_support(const Worker& worker, const proto::Job& job) const;
 
+  static size_t count_blocked_threads(const Worker& worker, const std::string& repository);
   // An empty `repository` has no blocked attempt.
   size_t count_free_slots(const Worker& worker, bool is_query, const std::string& repository) const;
   bool is_silent(const Worker& worker) const;

@@ -22,14 +22,6 @@ uint64_t hash_parameters(proto::AdminRequest request) {
   return compute_hash(std::as_bytes(std::span(bytes)));
 }
 
-// Any other issue_clock is read again for each attempt.
-bool has_other_expected_revision(const proto::RequestRecord& record,
-                                 const proto::AdminRequest& request) {
-  return record.issue_clock().is_expected_revision() &&
-         request.issue_clock().is_expected_revision() &&
-         record.issue_clock().next_id() != request.issue_clock().next_id();
-}
-
 // The first attempt found its subjects, or it would have recorded kNotFound as its answer.
 void tolerate_finished_deletion(proto::AdminRequest& request) {
   if (request.has_delete_volumes()) {
@@ -105,10 +97,6 @@ Result<> RequestLedger::handle_request(ConnectionId id, const PeerIdentity& call
   } else if (entry->record.parameter_hash() != record.parameter_hash()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "request id '{}' was used for a request with other parameters", key);
-  } else if (has_other_expected_revision(entry->record, request)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "request id '{}' was used for a request with expected_revision={}", key,
-                      entry->record.issue_clock().next_id());
   } else if (entry->record.has_reply()) {
     send_reply(waiter, entry->record.reply());
     return {};
