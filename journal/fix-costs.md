@@ -16,3 +16,21 @@ its cause was not traced.
 
 The scenario has no racks, so it does not show what [three racks](bug-rack-held-voter-and-spare.md) lose with their spares. The additional
 requests of backups and prunes were counted, but not timed.
+
+## With cluster version 5
+
+The same method on another such machine, with commits e90c8187 and eff120be. The latter has the journal's and the checkpoint log's parity, and the write probe.
+
+| | e90c8187 | eff120be |
+| --- | --- | --- |
+| Storm / idle, write p99 | 1.05, 1.08, 1.12 | 1.33, 1.43, 1.11 |
+| Rebuild / idle, write p99 | 1.23, 1.27, 1.36 | **1.59, 1.59, 1.39** |
+| Rebuild write p99, ms | 1.80, 1.72, 2.08 | 2.19, 2.16, 2.24 |
+| Storm write p99.99, ms | 3.9, 3.9, 5.3 | 4.5, 3.9, 4.6 |
+| Late writes per million, storm | 0, 0, 0 | 0, 0, 4.4 |
+| Rebuild, MB/s per survivor | 32.2, 30.7, 31.5 | **27.9, 28.8, 27.7** |
+| Device bytes per client byte, in the rebuild | 8.74, 8.65, 8.62 | 9.44, 9.53, 9.39 |
+
+No run had a wrong read or an I/O error, and each kept P5. The rebuild is about a tenth slower, and its write p99 a fifth higher; neither range overlaps. The
+[parity block](bug-journal-block-loss.md) of each journal record is the likely cause, since the rebuild is [paced by the threads' idle time](where-the-time-goes.md),
+but no run separated it from the other changes. The later [change of the gateway's window](bug-dispatch-margins.md) is not in these runs.
