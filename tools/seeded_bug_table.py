@@ -65,7 +65,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
 """),
     ],
     "skip_flush": [
-        Edit("store/persistence/store_device.cc", "Durability::kDurable", "Durability::kVolatile"),
+        Edit("store/persistence/store_device.cc", "(buffers), Device::Durability::kDurable",
+             "(buffers), Device::Durability::kVolatile"),
     ],
     "skip_shared_flush": [
         Edit("store/persistence/store_device.cc",
@@ -414,8 +415,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
             "contains_member(context_.list_awaited_spares(), query.header.sender.id)"),
     ],
     "spare_deleted_before_final_membership": [
-        disable_condition("manager/repair/group_reconciler.cc",
-                          "!health.has_applied_generation(record.generation())"),
+        Edit("manager/repair/group_reconciler.cc",
+             "if (!health.has_applied_generation(record.generation())) {", "if (false) {"),
     ],
     "awaited_spare_deleted": [
         Edit("manager/repair/group_reconciler.cc",
