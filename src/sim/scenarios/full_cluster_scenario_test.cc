@@ -2,6 +2,7 @@
 
 #include "group/layout.h"
 #include "sim/scenarios/backup_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -252,6 +253,16 @@ TEST_F(FullClusterOperationTest, SmallRevertsFinishOnNearlyFullNodes) {
   volume = open_export("v");
   acknowledged_seeds = new_seeds;
   EXPECT_TRUE(verify_volume());
+}
+
+TEST_F(FullClusterOperationTest, LargeRevertIsRefusedOnNearlyFullNodes) {
+  fill_all_but_one_mebibyte();
+  volume.reset();
+  ASSERT_EQ(get_failure("detach_volumes { names: 'v' }"), "");
+  const std::string failure = get_failure("revert_volumes" + kOld);
+  world.run_for(5s);
+  EXPECT_TRUE(extend_filler());
+  run_expected_failure([&] { EXPECT_THAT(failure, HasSubstr("space")); });
 }
 
 TEST_F(FullClusterOperationTest, StalledRevertCanBeAborted) {
