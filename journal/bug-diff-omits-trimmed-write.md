@@ -25,6 +25,11 @@ To keep that rare, a group with a snapshot widens no trim below 16 runs without 
 **Test.** `TrimmedChangeTest` and `test_diff_has_a_block_that_was_written_and_then_trimmed`. The simulator's checker now rejects
 such an omission.
 
-**Cost and limits.** After a wide trim, the list and an incremental export can have up to 8 GiB of holes for each group. A group
+**Cost and limits.** After a wide trim, the list can have up to 8 GiB of holes for each group, which
+[an export omits](bug-wide-trims-inflate-increments.md). A group
 with a snapshot keeps up to 16 more runs. The simulator's volumes rarely have that many, so mainly unit tests cover a wide trim under a snapshot. Its
 checker accepts further holes only if a trim lies between the snapshots. A node of release 0.3.0 still omits the block.
+
+A reviewer (a model) found that the checker at first let the answer itself say what is a hole, and so accepted a hole over
+unchanged data. It now excuses no sector that the history proves to be data in either snapshot
+(`RejectsAHoleOverUnchangedDataAfterAnUnrelatedTrim`).

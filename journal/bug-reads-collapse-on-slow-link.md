@@ -17,3 +17,9 @@ carry.
 
 **Cost and limits.** If a node dies during such a backlog, and the round has no other source, the read waits up to 1 s longer.
 Hedges still waste part of the link.
+
+**The fix is partial.** A second independent tester (a model) found that a run on a slower link either works or finishes no read
+in 60 s. With one read of 1 MiB for each volume, 4 of 4 runs collapsed at 10 Mbit/s with 8 volumes, 2 of 3 at 20 Mbit/s, and 1 of
+5 at 100 Mbit/s with 128 volumes. None of 6 did at 100 Mbit/s with 8 or 48. The suspected cause, from reading only: the rule needs
+data that arrives over 50 ms after the request, but `kMaxRetryDelay` is 50 ms too, so a round that a suspicion ends is repeated
+first. It is a known issue.

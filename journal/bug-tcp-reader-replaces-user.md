@@ -17,3 +17,8 @@ the bug.
 
 **Cost and limits.** A TCP client that has not written since the restart, such as a snapshot's reader, counts for 24 h. A second
 writer on the idle client's own host still passes for it.
+
+A client that only reads between two reloads counts twice, because the state file has both its connection and its awaited entry.
+That is a known issue. Skipping the entry in `await_reconnection` did not help, since the successor takes its users from the state
+file. `ExportUsers::fill_state` would have to know which connections may be reconnections and have not mutated. Removing every
+entry of the address at the first mutation would forget a second idle client there.

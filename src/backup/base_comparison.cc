@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/allocation_cursor.h"
 #include "backup/change_walk.h"
 #include "backup/request_window.h"
 
@@ -9,26 +10,24 @@ namespace steadydisk::backup {
 
 Result<> visit_candidates(const DirectClient& client, const VolumeAndBase& pair,
                           RangeVisitor visitor) {
-  const uint64_t base_size = pair.base != nullptr ? pair.base->get_size() : 0;
-  return visit_changes(
-      client, pair.volume, pair.base_name, {0, pair.volume.get_size()},
-      [&](Interval changed, bool is_data) {
-        uint64_t offset = changed.begin;
-        const auto visit_base_hole = [&](uint64_t end) {
-          return is_data && offset < end ? visitor({offset, end}, false) : Result<>();
-        };
-        const auto visit_base_range = [&](Interval bytes, bool is_base_data) {
-          return !is_base_data ? Result<>() : visit_base_hole(bytes.begin).and_then([&] {
-            offset = bytes.end;
-            return visitor(bytes, true);
-          });
-        };
-        return (offset < base_size
-                    ? visit_changes(client, *pair.base, "",
-                                    {offset, std::min(changed.end, base_size)}, visit_base_range)
-                    : Result<>())
-            .and_then([&] { return visit_base_hole(changed.end); });
+  AllocationCursor base(client, pair.base);
+  const auto visit_range = [&](Interval changed, bool is_data) {
+    uint64_t offset = changed.begin;
+    const auto visit_base_hole = [&](uint64_t end) {
+      return is_data && offset < end ? visitor({offset, end}, false) : Result<>();
+    };
+    const auto visit_base_data = [&](Interval bytes) {
+      return visit_base_hole(bytes.begin).and_then([&] {
+        offset = bytes.end;
+        return visitor(bytes, true);
       });
+    };
+    return base.visit_data(changed, visit_base_data).and_then([&] {
+      return visit_base_hole(changed.end);
+    });
+  };
+  return visit_changes(client, pair.volume, pair.base_name, {0, pair.volume.get_size()},
+                       visit_range);
 }
 
 Result<std::optional<uint64_t>> find_difference(const DirectClient& client,

@@ -1,7 +1,9 @@
 #include "backup/snapshot_reader.h"
 
 #include <algorithm>
+#include <optional>
 
+#include "backup/allocation_cursor.h"
 #include "backup/request_window.h"
 
 namespace steadydisk::backup {
@@ -87,9 +89,24 @@ Result<> SnapshotReader::read_records(uint64_t offset, RecordVisitor visitor) {
     client_.report_progress("exporting", bytes.end, header_.size_bytes);
     return visitor({bytes, contents.empty() ? Buffer() : contents.front()});
   };
-  const auto read_range = [&](Interval bytes, bool is_data) {
-    return window.read_range(is_data ? std::vector{snapshot_.get()} : std::vector<Volume*>(), bytes,
-                             visit_record);
+  // The changes include the holes of wide trims. Only the base's data needs a zero record.
+  std::unique_ptr<Volume> base;
+  std::optional<AllocationCursor> base_cursor;
+  const auto read_range = [&](Interval bytes, bool is_data) -> Result<> {
+    if (is_data) {
+      return window.read_range({snapshot_.get()}, bytes, visit_record);
+    }
+    if (!base_cursor) {
+      Result<std::unique_ptr<Volume>> handle =
+          client_.open_export(header_.volume + "@" + header_.base_snapshot);
+      if (!handle) {
+        return tl::unexpected(handle.error());
+      }
+      base = std::move(*handle);
+      base_cursor.emplace(client_, base.get());
+    }
+    return base_cursor->visit_data(
+        bytes, [&](Interval trimmed) { return window.read_range({}, trimmed, visit_record); });
   };
   return visit_ranges(offset, read_range)
       .and_then([&] { return window.finish_requests(); })

@@ -1,6 +1,7 @@
 """A gateway's exports: their changes, their users and their stalls."""
 
 import os
+import random
 import re
 import select
 import signal
@@ -260,3 +261,33 @@ def test_writes_of_closed_connections_stay_within_the_memory_budget(
 
     added_mib = (get_resident_kib(cluster) - initial_kib) >> 10
     expect_true(added_mib <= 1536, f"{added_mib=}, with a budget of 1 GiB")
+
+
+def test_increment_omits_the_holes_of_wide_trims(cluster: Cluster) -> None:
+    size_bytes = 16 << 30
+    cluster.create_attached_volume("disk", size_bytes)
+    blocks = random.Random(1).sample(range(size_bytes // BLOCK_BYTES), 256)
+    kept_offsets, trimmed_offsets = ([block * BLOCK_BYTES for block in blocks[start:end]]
+                                     for start, end in ((0, 2), (2, None)))
+    with cluster.open_export("disk") as handle:
+        for offset in kept_offsets + trimmed_offsets[:2]:
+            handle.pwrite(OLD_BLOCK, offset)
+        cluster.run_command("snapshot", "create", "disk@base")
+        for offset in trimmed_offsets:
+            handle.pwrite(OLD_BLOCK, offset)
+        for offset in trimmed_offsets:
+            handle.trim(BLOCK_BYTES, offset)
+    cluster.run_command("snapshot", "create", "disk@next")
+    full, increment = cluster.directory / "full", cluster.directory / "increment"
+    cluster.run_command("snapshot", "export", "disk@base", full)
+    cluster.run_command("snapshot", "export", "disk@next", increment, "--from", "base")
+    assert increment.stat().st_size < 1024
+
+    for stream in (full, increment):
+        cluster.run_command("snapshot", "import", stream, "copy")
+    cluster.run_command("volume", "attach", "copy", "--gateway", "gateway-0")
+    with cluster.open_export("copy") as handle:
+        for offset in kept_offsets:
+            assert handle.pread(BLOCK_BYTES, offset) == OLD_BLOCK
+        for offset in trimmed_offsets:
+            assert handle.pread(BLOCK_BYTES, offset) == bytes(BLOCK_BYTES)

@@ -83,7 +83,11 @@ Violation check_against_writes(const History& history, const ChangeRecord& recor
         write.issued < target.acknowledged) {
       // The primary may widen a trim over the holes around it.
       if (write.is_zeroes) {
-        unexplained = unexplained.get_intersection(record.data_sectors);
+        IntervalSet holes = unexplained;
+        holes.erase_all(record.data_sectors);
+        holes.erase_all(data_sectors[record.base_index]);
+        holes.erase_all(data_sectors[record.target_index]);
+        unexplained.erase_all(holes);
       }
       unexplained.erase(
           {write.sectors.begin / kSectorsPerBlock * kSectorsPerBlock,

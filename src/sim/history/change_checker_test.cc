@@ -63,6 +63,14 @@ TEST_F(ChangeCheckerTest, AcceptsAnUnwrittenHoleOnlyAfterATrim) {
   EXPECT_THAT(check_answer({{0, 24}}), Optional(HasSubstr("unwritten")));
 }
 
+TEST_F(ChangeCheckerTest, RejectsAHoleOverUnchangedDataAfterAnUnrelatedTrim) {
+  history.writes.push_back({{800, 808}, 320, 330, /*is_zeroes=*/true});
+  history.changes = {{0, 1, {0, 24}, {{0, 8}, {16, 24}}, {{0, 8}}}};
+  EXPECT_EQ(check_changes(history), std::nullopt);
+  history.writes.push_back({{16, 24}, 10, 20});
+  EXPECT_THAT(check_changes(history), Optional(HasSubstr("unwritten")));
+}
+
 TEST_F(ChangeCheckerTest, RejectsAnAnswerThatContradictsTheContents) {
   history.snapshots[0].reads = {{8, 900, 901, {kZeroValue}}};
   history.snapshots[1].reads = {{8, 900, 901, {2}}};
