@@ -279,6 +279,14 @@ TEST_F(CatalogMergeTest, ImportOfAStandbyIsLostUnlessItHasARecordOrWasPromoted) 
   EXPECT_FALSE(merge_volumes().at(0).is_lost_standby());
 }
 
+TEST_F(CatalogMergeTest, LostGrantCountsAsATakeover) {
+  get_catalog().volumes.at(0).set_grant(1);
+  add_quorum_answer("snapshot_epoch: 3 grant: 1");
+  EXPECT_EQ(merge_volumes().at(0).takeover_epoch(), 0);
+  add_quorum_answer("snapshot_epoch: 3 grant: 2");
+  EXPECT_EQ(merge_volumes().at(0).takeover_epoch(), 3);
+}
+
 TEST_F(CatalogMergeTest, RebuiltCopyStillMakesUpForItsSilentNode) {
   get_catalog().cluster->set_format_version(2);
   get_catalog().nodes[2].set_start_count(7);

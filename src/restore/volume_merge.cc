@@ -434,6 +434,10 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bo
   }
   if (highest_grant > volume.grant()) {
     merge_latest_revert(volume, evidence, highest_grant, cluster_version);
+    // A lost grant may be that of a promotion or a revert, of which a later one leaves no evidence.
+    if (!volume.has_standby_import()) {
+      volume.set_takeover_epoch(volume.snapshot_epoch());
+    }
   }
   end_operations(volume);
   if (owner == nullptr) {

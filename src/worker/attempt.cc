@@ -98,8 +98,6 @@ Result<> run_kind(Attempt& attempt) {
   return make_error(ErrorCode::kUnsupportedVersion, "this worker does not know the kind of job");
 }
 
-// Storage with checksums reports a corrupt pack as an I/O error, as an outage does. So a pack
-// counts as damaged if it has been unreadable in several attempts, and the marker is readable.
 void report_unreadable_pack(Attempt& attempt, const Error& error) {
   const proto::Job& job = attempt.get_job();
   const size_t key_offset = error.message.rfind(repository::kLineagePrefix);
@@ -107,7 +105,7 @@ void report_unreadable_pack(Attempt& attempt, const Error& error) {
     return;
   }
   if (error.code == ErrorCode::kUnavailable && attempt.suspects_unreadable_object()
-          ? check_marker(attempt.store).has_value()
+          ? is_pack_unreadable(attempt, error)
           : !job.has_verify() && !attempt.result.damaged_backup_ids().empty()) {
     const std::string key = error.message.substr(key_offset + repository::kLineagePrefix.size());
     report_shared_damage(attempt, {{key.substr(0, key.find('/')), error.message}});

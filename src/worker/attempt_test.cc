@@ -193,6 +193,44 @@ TEST_F(AttemptTest, PackThatStaysUnreadableCountsAsDamaged) {
   EXPECT_THAT(verify_volume().damaged_backup_ids(), IsEmpty());
 }
 
+TEST_F(AttemptTest, VerificationContinuesAfterAnUnreadablePack) {
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 4}, 0, 2), {}, {9, 4}));
+  store_.unreadable_key = format_object_key({{lineage_, 1}, repository::ObjectKind::kPack});
+  store_.objects.at(format_object_key({{lineage_, 4}, repository::ObjectKind::kPack})).back() ^= 1;
+  assignment_.set_failure_count(3);
+  const proto::JobResult result = verify_volume();
+  EXPECT_THAT(result.error(), HasSubstr(store_.unreadable_key));
+  EXPECT_THAT(result.damaged_backup_ids(),
+              testing::IsSupersetOf({lineage_ + "/1", lineage_ + "/4"}));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsTheNewestRestorableCut) {
+  const std::string peer = make_lineage_name("log", 1, 2);
+  for (const uint32_t number : {4, 5, 6}) {
+    const repository::GroupCommit commit{std::to_string(number),
+                                         {{lineage_, number}, {peer, number}}};
+    for (const repository::JobId& member : commit.members) {
+      auto request = repository::make_request(member, 0, 2);
+      request.header.snapshot.epoch = number;
+      request.header.snapshot.cut_identity = "cut";
+      request.header.group_commit_id = commit.id;
+      ASSERT_TRUE(write_image(store_, request, {}, {9, number}));
+    }
+    ASSERT_TRUE(repository::commit_group(store_, commit));
+  }
+  const auto select_numbers = [&] {
+    assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
+    return run_attempt().prune_selection().lineages().at(lineage_).numbers();
+  };
+  EXPECT_THAT(select_numbers(), ElementsAre(1, 2, 3, 4, 5));
+  store_.objects.erase(format_object_key({{peer, 6}, repository::ObjectKind::kPack}));
+  EXPECT_THAT(select_numbers(), ElementsAre(1, 2, 3, 4));
+  ASSERT_TRUE(repository::prune_lineage(store_, {peer, 7}, {5, 6}, 0));
+  EXPECT_THAT(select_numbers(), ElementsAre(1, 2, 3, 5));
+  ASSERT_TRUE(repository::prune_lineage(store_, {peer, 8}, {4}, 0));
+  EXPECT_THAT(select_numbers(), ElementsAre(1, 2, 4, 5));
+}
+
 TEST_F(AttemptTest, ListingHasALostManifestThatATombstoneHasKept) {
   ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {}, 0));
   store_.objects.erase(get_manifest_key(3));

@@ -10,6 +10,7 @@
 #include "repository/prune.h"
 #include "worker/attempt.h"
 #include "worker/backup_selection.h"
+#include "worker/cut_checker.h"
 #include "worker/repository_access.h"
 #include "worker/retention.h"
 
@@ -59,8 +60,19 @@ Result<> add_missing_jobs(const Attempt& attempt, const proto::JobVolume& volume
                                    lineage, {volume.lineage(), volume.job_number()}, expected);
 }
 
+// A keep count retains the newest backup whose whole cut can be restored. That is at most one
+// additional backup, so members that were pruned on purpose make none accumulate.
+Result<uint64_t> find_retained_backup(const proto::Job& job, const proto::LineageState& state,
+                                      const BackupListing& listing, CutChecker& checker) {
+  const uint64_t keep_count = job.prune().keep_count();
+  const std::vector<repository::BackupHeader> counted = list_counted_backups(job, state, listing);
+  return keep_count == 0 || counted.size() <= keep_count ? Result<uint64_t>(0)
+                                                         : checker.find_restorable_backup(counted);
+}
+
 Result<> add_listed_backups(Attempt& attempt, const proto::JobVolume& volume,
-                            const BackupListing& listing, std::set<uint64_t>& numbers) {
+                            const BackupListing& listing, CutChecker& checker,
+                            std::set<uint64_t>& numbers) {
   const proto::LineageState& state = attempt.get_lineage_state(volume.lineage());
   const BackupListing older = omit_newer_backups(listing, state);
   for (const proto::BackupSelection& removal : attempt.get_job().prune().removals()) {
@@ -68,8 +80,13 @@ Result<> add_listed_backups(Attempt& attempt, const proto::JobVolume& volume,
       return unambiguous;
     }
   }
+  const Result<uint64_t> retained_number =
+      find_retained_backup(attempt.get_job(), state, listing, checker);
+  if (!retained_number) {
+    return tl::unexpected(retained_number.error());
+  }
   numbers.merge(select_removed_backups(attempt.get_job(), volume, state, listing,
-                                       attempt.start_unix_seconds));
+                                       attempt.start_unix_seconds, *retained_number));
   Result<> result;
   for (const repository::BackupHeader& header : list_headers(listing)) {
     if (result && numbers.contains(header.id.number)) {
@@ -136,7 +153,7 @@ void report_unexpected_backups(Attempt& attempt, const proto::JobVolume& volume,
 
 // Writes nothing. Adds the listed jobs to `listed_jobs`.
 Result<std::set<uint64_t>> select_job_numbers(Attempt& attempt, const proto::JobVolume& volume,
-                                              ExpectedJobs& listed_jobs) {
+                                              CutChecker& checker, ExpectedJobs& listed_jobs) {
   const Result<Lineage> lineage =
       Lineage::load_for_new_job(attempt.store, {volume.lineage(), volume.job_number()});
   const proto::PruneJob& prune = attempt.get_job().prune();
@@ -167,7 +184,7 @@ Result<std::set<uint64_t>> select_job_numbers(Attempt& attempt, const proto::Job
       omit_newer_backups(*listing, attempt.get_lineage_state(volume.lineage()));
   return check_names_match(prune, older)
       .and_then([&] { return add_failed_members(attempt, volume, older, numbers); })
-      .and_then([&] { return add_listed_backups(attempt, volume, *listing, numbers); })
+      .and_then([&] { return add_listed_backups(attempt, volume, *listing, checker, numbers); })
       .map([&] { return numbers; });
 }
 
@@ -255,12 +272,14 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
 // By volume index.
 Result<std::vector<Removal>> list_removals(Attempt& attempt) {
   std::vector<Removal> removals;
+  CutChecker checker(attempt.store);
   for (const proto::JobVolume& volume : attempt.get_job().volumes()) {
     Removal& removal = removals.emplace_back();
     if (attempt.assignment.prune_stage() == proto::JobAssignment::REMOVE) {
       const auto& stored = attempt.get_lineage_state(volume.lineage()).removed_job_numbers();
       removal.job_numbers.assign(stored.begin(), stored.end());
-    } else if (const auto selected = select_job_numbers(attempt, volume, removal.listed_jobs)) {
+    } else if (const auto selected =
+                   select_job_numbers(attempt, volume, checker, removal.listed_jobs)) {
       removal.job_numbers.assign(selected->begin(), selected->end());
     } else {
       return tl::unexpected(selected.error());

@@ -40,35 +40,44 @@ std::set<uint64_t> list_suspect_backups(const BackupListing& listing,
   return numbers;
 }
 
+bool is_foreign(const proto::Job& job, const BackupHeader& header) {
+  return !job.schedule().empty() && header.snapshot.schedule != job.schedule();
+}
+
 // Only usable backups count as kept. An unusable one expires when it is older than all of those.
 std::vector<BackupHeader> list_expired_backups(const proto::Job& job,
                                                const proto::LineageState& state,
                                                const BackupListing& listing) {
-  const auto is_foreign = [&](const BackupHeader& header) {
-    return !job.schedule().empty() && header.snapshot.schedule != job.schedule();
-  };
-  std::vector<BackupHeader> kept = listing.backups;
-  std::set<uint64_t> suspect_numbers = list_suspect_backups(listing, state);
-  suspect_numbers.insert(state.uncounted_job_numbers().begin(),
-                         state.uncounted_job_numbers().end());
-  std::erase_if(kept, [&](const BackupHeader& header) {
-    return is_foreign(header) || suspect_numbers.contains(header.id.number);
-  });
-  remove_duplicates(kept);
+  std::vector<BackupHeader> kept = list_counted_backups(job, state, listing);
   if (!job.prune().has_keep_count() || kept.size() < job.prune().keep_count()) {
     return {};
   }
-  std::ranges::sort(kept, std::greater(), get_age_key);
   kept.resize(job.prune().keep_count());
 
   std::vector<BackupHeader> expired = list_headers(listing);
   std::erase_if(expired, [&](const BackupHeader& header) {
-    return is_foreign(header) || (!kept.empty() && get_age_key(header) >= get_age_key(kept.back()));
+    return is_foreign(job, header) ||
+           (!kept.empty() && get_age_key(header) >= get_age_key(kept.back()));
   });
   return expired;
 }
 
 }  // namespace
+
+std::vector<BackupHeader> list_counted_backups(const proto::Job& job,
+                                               const proto::LineageState& state,
+                                               const BackupListing& listing) {
+  std::vector<BackupHeader> counted = listing.backups;
+  std::set<uint64_t> suspect_numbers = list_suspect_backups(listing, state);
+  suspect_numbers.insert(state.uncounted_job_numbers().begin(),
+                         state.uncounted_job_numbers().end());
+  std::erase_if(counted, [&](const BackupHeader& header) {
+    return is_foreign(job, header) || suspect_numbers.contains(header.id.number);
+  });
+  remove_duplicates(counted);
+  std::ranges::sort(counted, std::greater(), get_age_key);
+  return counted;
+}
 
 BackupListing omit_newer_backups(BackupListing listing, const proto::LineageState& state) {
   const auto is_newer = [&](const auto& backup) { return is_newer_than_request(backup.id, state); };
@@ -79,13 +88,14 @@ BackupListing omit_newer_backups(BackupListing listing, const proto::LineageStat
 
 std::set<uint64_t> select_removed_backups(const proto::Job& job, const proto::JobVolume& volume,
                                           const proto::LineageState& state,
-                                          const BackupListing& listing, uint64_t now_unix_seconds) {
+                                          const BackupListing& listing, uint64_t now_unix_seconds,
+                                          uint64_t retained_job_number) {
   std::set<uint64_t> numbers;
   for (const BackupHeader& header : list_expired_backups(job, state, listing)) {
     const bool is_restore_source = std::ranges::any_of(
         state.restore_sources(), [&](const auto& source) { return is_selected(source, header); });
     if (header.retain_until_unix_seconds <= now_unix_seconds && !is_restore_source &&
-        !is_newer_than_request(header.id, state) &&
+        !is_newer_than_request(header.id, state) && header.id.number != retained_job_number &&
         (header.id.number != volume.base_job_number() || job.prune().keep_count() == 0)) {
       numbers.insert(header.id.number);
     }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <set>
+#include <vector>
 
 #include "control/jobs.pb.h"
 #include "repository/backup_reader.h"
@@ -12,12 +13,18 @@ namespace steadydisk::worker {
 repository::BackupListing omit_newer_backups(repository::BackupListing listing,
                                              const proto::LineageState& state);
 
+// The backups that the keep count of `job` counts, newest first.
+std::vector<repository::BackupHeader> list_counted_backups(
+    const proto::Job& job, const proto::LineageState& state,
+    const repository::BackupListing& listing);
+
 // The job numbers of the backups in `listing`, which has the lineage of `volume`, that `job`
-// removes. A keep count omits locked backups and the sources of restores. Unless it is zero, it
-// also omits the lineage's base.
+// removes. A keep count omits locked backups, the sources of restores and `retained_job_number`.
+// Unless it is zero, it also omits the lineage's base.
 std::set<uint64_t> select_removed_backups(const proto::Job& job, const proto::JobVolume& volume,
                                           const proto::LineageState& state,
                                           const repository::BackupListing& listing,
-                                          uint64_t now_unix_seconds);
+                                          uint64_t now_unix_seconds,
+                                          uint64_t retained_job_number = 0);
 
 }  // namespace steadydisk::worker

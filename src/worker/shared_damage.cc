@@ -6,6 +6,7 @@
 #include <set>
 
 #include "repository/lineage.h"
+#include "worker/repository_access.h"
 
 namespace steadydisk::worker {
 namespace {
@@ -43,6 +44,12 @@ Result<> report_lineage(Attempt& attempt, const repository::Lineage& lineage,
 }
 
 }  // namespace
+
+bool is_pack_unreadable(const Attempt& attempt, const Error& error) {
+  return error.code == ErrorCode::kUnavailable && attempt.suspects_unreadable_object() &&
+         error.message.find(repository::kLineagePrefix) != std::string::npos &&
+         check_marker(attempt.store).has_value();
+}
 
 void report_shared_damage(Attempt& attempt, const std::map<std::string, std::string>& messages) {
   for (const auto& [name, lineage_messages] : messages) {

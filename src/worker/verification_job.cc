@@ -176,6 +176,7 @@ Result<> run_verification(Attempt& attempt) {
   remove_duplicates(listing.backups);
   std::map<std::string, std::string> read_errors;  // By lineage.
   Result<> status;
+  Result<> unreadable_status;
   for (size_t index = 0; status && index < listing.backups.size(); ++index) {
     const repository::BackupHeader& header = listing.backups[index];
     Result<> verified = read_backup(attempt, header, index, listing.backups.size());
@@ -185,14 +186,17 @@ Result<> run_verification(Attempt& attempt) {
     if (!verified && verified.error().code == ErrorCode::kCorruption) {
       record_damage(header.id, verified.error());
       read_errors[header.id.lineage] += verified.error().message + "\n";
+    } else if (!verified && is_pack_unreadable(attempt, verified.error())) {
+      read_errors[header.id.lineage] += verified.error().message + "\n";
+      unreadable_status = unreadable_status ? verified : unreadable_status;
     } else {
       status = verified;
     }
   }
   const int unusable_count = attempt.result.damaged_backup_ids_size();
   report_shared_damage(attempt, read_errors);
-  if (!status) {
-    return status;
+  if (!status || !unreadable_status) {
+    return status ? unreadable_status : status;
   }
   if (first_error) {
     return make_error(first_error->code, "{} (unusable_count={})", first_error->message,
