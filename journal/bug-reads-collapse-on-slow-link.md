@@ -23,3 +23,5 @@ in 60 s. With one read of 1 MiB for each volume, 4 of 4 runs collapsed at 10 Mbi
 5 at 100 Mbit/s with 128 volumes. None of 6 did at 100 Mbit/s with 8 or 48. The suspected cause, from reading only: the rule needs
 data that arrives over 50 ms after the request, but `kMaxRetryDelay` is 50 ms too, so a round that a suspicion ends is repeated
 first. It is a known issue.
+
+That test then completed no read in one run on a loaded machine, so it is an expected failure again.

@@ -235,10 +235,6 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
   if (!process) {
     return tl::unexpected(process.error());
   }
-  if (flusher_error != 0) {
-    spdlog::info("{}; grant CAP_SYS_RESOURCE if this host uses the kernel's NBD client",
-                 make_system_error(flusher_error, "set", "PR_SET_IO_FLUSHER").value().message);
-  }
   UringEventLoop& loop = (*process)->get_loop();
   if (nbd_socket.empty()) {
     nbd_socket = data_directory / "nbd.sock";
@@ -351,6 +347,10 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
   restart_watchdog(watchdog);
   HeapReserve heap_reserve(runtime.loop);
   spdlog::info("starting gateway {} on {}", gateway.name, (*server)->get_address());
+  if (flusher_error != 0) {
+    spdlog::info("{}; grant CAP_SYS_RESOURCE if this host uses the kernel's NBD client",
+                 make_system_error(flusher_error, "set", "PR_SET_IO_FLUSHER").value().message);
+  }
   return (*process)->run_loop();
 }
 
