@@ -34,3 +34,12 @@ The same method on another such machine, with commits e90c8187 and eff120be. The
 No run had a wrong read or an I/O error, and each kept P5. The rebuild is about a tenth slower, and its write p99 a fifth higher; neither range overlaps. The
 [parity block](bug-journal-block-loss.md) of each journal record is the likely cause, since the rebuild is [paced by the threads' idle time](where-the-time-goes.md),
 but no run separated it from the other changes. The later [change of the gateway's window](bug-dispatch-margins.md) is not in these runs.
+
+A third series, on a noisier machine, compared e90c8187 with dcdfb131, which has that change. Its ranges overlap, and every run kept P5 and all data.
+
+| | e90c8187 | dcdfb131 |
+| --- | --- | --- |
+| Storm / idle, write p99 | 1.33, 1.32, 1.01 | 1.45, 0.84, 1.11 |
+| Rebuild / idle, write p99 | 1.51, 1.54, 1.14 | 1.68, 0.98, 1.30 |
+| Late writes per million, storm | 1.1, 2.2, 0 | 4.4, 0, 0 |
+| Rebuild, MB/s per survivor | 21.9, 24.4, 37.0 | 21.9, 36.4, 29.5 |

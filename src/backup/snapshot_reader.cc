@@ -1,7 +1,6 @@
 #include "backup/snapshot_reader.h"
 
 #include <algorithm>
-#include <optional>
 
 #include "backup/allocation_cursor.h"
 #include "backup/request_window.h"
@@ -50,12 +49,21 @@ Result<std::unique_ptr<SnapshotReader>> SnapshotReader::open_snapshot(
     return make_error(ErrorCode::kInvalidArgument, "the base '{0}@{1}' is not older than '{0}@{2}'",
                       volume, base_snapshot, snapshot);
   }
+  // A handle keeps its snapshot, whereas a renewal can give the name to another.
+  if (!base_snapshot.empty()) {
+    handle = reader->client_.open_export(volume + "@" + base_snapshot);
+    if (!handle) {
+      return tl::unexpected(handle.error());
+    }
+    reader->base_ = std::move(*handle);
+  }
   return reader;
 }
 
 // A hold that cannot be released expires.
 SnapshotReader::~SnapshotReader() {
   snapshot_.reset();
+  base_.reset();
   client_.stop_renewals();
   if (access_request_.access_snapshots().holder_id() != 0) {
     access_request_.mutable_access_snapshots()->set_is_release(true);
@@ -90,22 +98,12 @@ Result<> SnapshotReader::read_records(uint64_t offset, RecordVisitor visitor) {
     return visitor({bytes, contents.empty() ? Buffer() : contents.front()});
   };
   // The changes include the holes of wide trims. Only the base's data needs a zero record.
-  std::unique_ptr<Volume> base;
-  std::optional<AllocationCursor> base_cursor;
+  AllocationCursor base_cursor(client_, base_.get());
   const auto read_range = [&](Interval bytes, bool is_data) -> Result<> {
     if (is_data) {
       return window.read_range({snapshot_.get()}, bytes, visit_record);
     }
-    if (!base_cursor) {
-      Result<std::unique_ptr<Volume>> handle =
-          client_.open_export(header_.volume + "@" + header_.base_snapshot);
-      if (!handle) {
-        return tl::unexpected(handle.error());
-      }
-      base = std::move(*handle);
-      base_cursor.emplace(client_, base.get());
-    }
-    return base_cursor->visit_data(
+    return base_cursor.visit_data(
         bytes, [&](Interval trimmed) { return window.read_range({}, trimmed, visit_record); });
   };
   return visit_ranges(offset, read_range)

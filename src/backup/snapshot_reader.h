@@ -36,6 +36,7 @@ class SnapshotReader {
   proto::AdminRequest access_request_;  // Empty until the manager has granted it.
   StreamHeader header_;
   std::unique_ptr<Volume> snapshot_;
+  std::unique_ptr<Volume> base_;  // Null for a full stream.
 };
 
 }  // namespace steadydisk::backup
