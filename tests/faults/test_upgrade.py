@@ -166,6 +166,8 @@ def test_cluster_upgrades_and_rolls_back_whole(make_cluster, tmp_path, roles):
                    "--every", "1d", "--at", half_day_later, "--keep", 7)
     start_unfinished_import(cluster, stream_path.read_bytes(), "imported")
     wait_for_spares(cluster, "red/disk")
+    wait_until(lambda: list_settings()[0][0]["used_bytes"] == len(image),
+               "the nodes have reported the tenant's usage")
     settings = list_settings()
 
     history_path = cluster.directory / "history.jsonl"
