@@ -97,7 +97,7 @@ class JournalBlockLossTest
     if (contents == RingContents::kEarlierVersion) {
       raise_format_version(kJournalParityVersion);
       commit_operation(make_write(get_blocks(), 1));
-      advance_journal(remaining_count + 1);
+      advance_journal(remaining_count);
       raise_format_version();
     } else {
       raise_format_version();
@@ -414,6 +414,21 @@ TEST_P(JournalVersionRiseTest, IdleStoreRisesBehindSeveralCheckpoints) {
   }
   raise_format_version();
   EXPECT_EQ(read_superblock(1).format_version, kNewestVersion);
+}
+
+// All nodes rise at once, so one power loss could damage such a record on each of them.
+TEST_P(JournalVersionRiseTest, RiseWritesNoRecordWithoutBlockParity) {
+  raise_format_version(GetParam());
+  commit_operation(make_write({0, 2}, 1));
+  world.run_for(1s);
+  const std::set<uint64_t> old_positions = list_record_positions(false);
+
+  raise_format_version();
+
+  EXPECT_EQ(list_record_positions(false), old_positions);
+  EXPECT_EQ(read_superblock(1).format_version, kNewestVersion);
+  ASSERT_TRUE(restart_store());
+  EXPECT_TRUE(has_data({0, 2}, 1));
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, JournalVersionRiseTest,

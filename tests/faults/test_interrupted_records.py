@@ -3,8 +3,9 @@
 import os
 import time
 
+from known_issues.expectations import STALL_SECONDS
 from known_issues.steps import BLOCK_BYTES, EXTENT_BYTES, OLD_BLOCK, create_disk
-from support.cluster import MIB, wait_until
+from support.cluster import MIB, RELEASE_0_3_BINARY, wait_until
 from support.fault_device import FaultDevice
 from support.journal import SECTOR_HEADER
 from support.nbd_client import NbdClient
@@ -73,3 +74,34 @@ def test_saved_blocks_survive_a_power_loss_that_garbles_the_last_sector_of_a_rec
     client = NbdClient(cluster, "disk")
 
     assert client.read_range(len(OLD_DATA), 0, RECOVERY_SECONDS) in (OLD_DATA, NEW_DATA)
+
+
+def test_idle_volume_survives_a_power_loss_during_the_finalization(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    names = ["manager-0", "gateway-0", "node-0", "node-1", "node-2"]
+    cluster.binaries = dict.fromkeys(names, RELEASE_0_3_BINARY)
+    cluster.start_cluster(nodes=3, has_fault_device=True)
+    cluster.create_attached_volume("db", EXTENT_BYTES)
+    cluster.write_export("db", OLD_BLOCK)
+    cluster.kill_processes(*names)
+    cluster.binaries = {}
+    for name in names:
+        cluster.start_process(name)
+    assert NbdClient(cluster, "db").read_range(BLOCK_BYTES) == OLD_BLOCK
+    cluster.wait_until_healthy()
+    time.sleep(3)  # The journals become idle.
+    devices = cluster.devices.values()
+    for device in devices:
+        device.add_rule("hang", "write", device.journal)  # Keeps the next record in flight.
+    cluster.finalize_upgrade()
+    wait_until(lambda: all(device.get_match_count() for device in devices),
+               "each node writes a journal record")
+    cluster.kill_processes(*names)
+    for device in devices:
+        device.tear_unflushed_writes(1, "block")
+        device.clear_rules()
+    for name in names:
+        cluster.start_process(name)
+
+    assert NbdClient(cluster, "db").read_range(BLOCK_BYTES, 0, STALL_SECONDS) == OLD_BLOCK

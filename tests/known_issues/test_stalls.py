@@ -6,7 +6,6 @@ from known_issues.expectations import STALL_SECONDS, expect_replies, fails_alway
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, create_disk, create_disk_with_spare,
     find_primary)
-from support.cluster import RELEASE_0_3_BINARY, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
@@ -69,36 +68,3 @@ def test_voter_restarts_beside_its_primary_while_another_voter_and_the_spare_are
 
     with expect_replies():
         client.write_range(NEW_BLOCK, 0, 5 + STALL_SECONDS)
-
-
-@fails_always
-def test_idle_volume_survives_a_power_loss_during_the_finalization(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    names = ["manager-0", "gateway-0", "node-0", "node-1", "node-2"]
-    cluster.binaries = dict.fromkeys(names, RELEASE_0_3_BINARY)
-    cluster.start_cluster(nodes=3, has_fault_device=True)
-    cluster.create_attached_volume("db", EXTENT_BYTES)
-    cluster.write_export("db", OLD_BLOCK)
-    cluster.kill_processes(*names)
-    cluster.binaries = {}
-    for name in names:
-        cluster.start_process(name)
-    assert NbdClient(cluster, "db").read_range(BLOCK_BYTES) == OLD_BLOCK
-    cluster.wait_until_healthy()
-    time.sleep(3)  # The journals become idle.
-    devices = cluster.devices.values()
-    for device in devices:
-        device.add_rule("hang", "write", device.journal)  # Keeps the next record in flight.
-    cluster.finalize_upgrade()
-    wait_until(lambda: all(device.get_match_count() for device in devices),
-               "each node writes a journal record")
-    cluster.kill_processes(*names)
-    for device in devices:
-        device.tear_unflushed_writes(1, "block")
-        device.clear_rules()
-    for name in names:
-        cluster.start_process(name)
-
-    with expect_replies():
-        assert NbdClient(cluster, "db").read_range(BLOCK_BYTES, 0, STALL_SECONDS) == OLD_BLOCK

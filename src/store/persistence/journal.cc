@@ -140,8 +140,8 @@ void Journal::sync(Callback<> on_durable) {
 
 void Journal::raise_format_version(FormatVersion version) {
   checkpointer_.request_checkpoint();
-  commit_change(change::Padding{}, Commit::kAtOnce);
   if (version < kJournalBlockParityVersion) {
+    commit_change(change::Padding{}, Commit::kAtOnce);
     checkpointer_.set_format_version(version);
     return;
   }
@@ -150,6 +150,9 @@ void Journal::raise_format_version(FormatVersion version) {
   if (!open_batch_.payload.empty()) {
     seal_batch();
   }
+  // The checkpoint needs a payload. A record for it would lack block parity, on all nodes at once.
+  checkpointer_.add_payload({}, open_batch_.position);
+  request_submission();
   min_record_version_ = version;
   checkpointer_.set_format_version_at(version, open_batch_.position);
 }
