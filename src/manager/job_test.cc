@@ -729,6 +729,31 @@ TEST_F(JobTest, FailedScheduledBackupIsFollowedByAPrune) {
   EXPECT_TRUE(wait_for_attempt().second.has_prune());
 }
 
+TEST_F(JobTest, ExpiredBaseIsDeletedOnceALaterBackupReplacesIt) {
+  const auto list_scheduled_snapshots = [this] {
+    const proto::AdminReply reply = run_request("list_snapshots { volume: 'v0' }");
+    std::vector<std::string> names;
+    for (const auto& snapshot : reply.snapshots()) {
+      if (snapshot.name().starts_with("s-")) {
+        names.push_back(snapshot.name());
+      }
+    }
+    return names;
+  };
+  set_schedule("s", 300, 2);
+  worker_.finish_attempt(wait_for_attempt().first);
+  finish_removal(wait_for_assignment());
+  const auto [attempt_id, increment] = wait_for_attempt();
+  world_.run_for(1min);
+  const proto::JobVolume& volume = increment.volumes(0);
+  EXPECT_THAT(list_scheduled_snapshots(), ElementsAre(volume.base_snapshot(), volume.snapshot()));
+
+  worker_.finish_attempt(attempt_id);
+  world_.run_for(10s);
+
+  EXPECT_THAT(list_scheduled_snapshots(), ElementsAre(volume.snapshot()));
+}
+
 TEST_F(JobTest, RepeatedRunDoesNotBackASnapshotUpAgain) {
   for (const char* request : {"change_tenant { name: 't' quota { snapshot_count: 1 } }",
                               "create_volumes { names: 't/full' size_bytes: 4096 }",

@@ -19,6 +19,7 @@ namespace {
 
 constexpr Duration kCheckInterval = 250ms;
 constexpr Duration kRetryDelay = 30s;
+constexpr Duration kBaseCheckInterval = 2s;
 constexpr size_t kMaxScheduleCount = 1000;
 constexpr int kMaxListedVolumes = 1000;
 constexpr uint64_t kMaxIntervalSeconds = uint64_t{366} * 24 * 3600;
@@ -262,6 +263,8 @@ void SnapshotScheduler::check_schedules() {
         remaining_seconds > 2 * static_cast<int64_t>(entry.record.interval_seconds());
     if (is_due && !entry.is_running && context_.get_time() >= entry.retry_time) {
       start_run(entry, find_due_time(entry.record, now));
+    } else if (!entry.is_running && context_.get_time() >= entry.base_check_time) {
+      delete_replaced_bases(entry);
     }
   }
   if (!entries_.empty()) {
@@ -297,7 +300,7 @@ void SnapshotScheduler::start_run(Entry& entry, int64_t due_time) {
         make_backup(entry.record, due_time), [=, this, &entry](const Result<>& started) {
           const Result<> added = !created ? created : started;
           execute_request(
-              make_deletion(entry.record, due_time), [=, this, &entry](const Result<>& deleted) {
+              make_deletion(entry, due_time), [=, this, &entry](const Result<>& deleted) {
                 finish_run(entry, due_time, !added ? added : !deleted ? deleted : selected);
               });
         });
@@ -437,8 +440,8 @@ proto::AdminRequest SnapshotScheduler::make_backup(const proto::Schedule& schedu
 }
 
 // A snapshot that cannot be deleted now is left for a later run.
-proto::AdminRequest SnapshotScheduler::make_deletion(const proto::Schedule& schedule,
-                                                     int64_t due_time) const {
+proto::AdminRequest SnapshotScheduler::make_deletion(Entry& entry, int64_t due_time) const {
+  const proto::Schedule& schedule = entry.record;
   proto::AdminRequest request;
   if (schedule.is_retention_paused()) {
     return request;
@@ -452,13 +455,45 @@ proto::AdminRequest SnapshotScheduler::make_deletion(const proto::Schedule& sche
       continue;
     }
     for (const proto::SnapshotRecord* snapshot : list_expired_snapshots(schedule, *volume)) {
-      if (!context_.jobs->repositories.is_base_snapshot(*snapshot) &&
-          check_snapshot_deletable(context_, *volume, *snapshot, /*ignores_readers=*/false)) {
+      if (context_.jobs->repositories.is_base_snapshot(*snapshot)) {
+        entry.expired_bases.emplace(volume->record.id(), snapshot->name());
+      } else if (check_snapshot_deletable(context_, *volume, *snapshot,
+                                          /*ignores_readers=*/false)) {
         add_name(*volume, snapshot->name(), *request.mutable_delete_snapshots());
       }
     }
   }
   return request;
+}
+
+// Each run's backup replaces the base only after that run. The next run would be too late: the base
+// retains a second interval's changes, and a full cluster refuses the run's snapshot.
+void SnapshotScheduler::delete_replaced_bases(Entry& entry) {
+  entry.base_check_time = context_.get_time() + kBaseCheckInterval;
+  proto::AdminRequest request;
+  proto::SnapshotSelection& selection = *request.mutable_delete_snapshots();
+  selection.set_schedule(entry.record.name());
+  std::erase_if(entry.expired_bases, [&](const auto& base) {
+    const VolumeState* volume = context_.state.find_volume(base.first);
+    const proto::SnapshotRecord* snapshot =
+        volume != nullptr ? find_snapshot_if_ready(*volume, base.second) : nullptr;
+    if (snapshot == nullptr || snapshot->is_protected()) {
+      return true;
+    }
+    const bool is_released =
+        !context_.jobs->repositories.is_base_snapshot(*snapshot) &&
+        check_snapshot_deletable(context_, *volume, *snapshot, /*ignores_readers=*/false);
+    if (is_released && is_snapshot_expired(*volume, *snapshot)) {
+      add_name(*volume, snapshot->name(), selection);
+    }
+    return is_released;
+  });
+  if (!selection.names().empty()) {
+    entry.is_running = true;
+    // After a failure, the next run repeats the deletion, and reports its error.
+    executor_(request,
+              entry.lifetime.bind([&entry](const Result<>&) { entry.is_running = false; }));
+  }
 }
 
 }  // namespace steadydisk

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,9 @@ class SnapshotScheduler {
   struct Entry {
     proto::Schedule record;
     Instant retry_time;
+    // The snapshots that runs have kept only as the base of a backup.
+    std::set<std::pair<VolumeId, std::string>> expired_bases;
+    Instant base_check_time;
     bool is_running = false;
     Lifetime lifetime;
   };
@@ -49,7 +53,8 @@ class SnapshotScheduler {
   Result<> select_missing_snapshots(const proto::Schedule& schedule, int64_t due_time,
                                     proto::SnapshotSelection& selection) const;
   proto::AdminRequest make_backup(const proto::Schedule& schedule, int64_t due_time) const;
-  proto::AdminRequest make_deletion(const proto::Schedule& schedule, int64_t due_time) const;
+  proto::AdminRequest make_deletion(Entry& entry, int64_t due_time) const;
+  void delete_replaced_bases(Entry& entry);
 
   const AdminContext& context_;
   RequestExecutor executor_;
