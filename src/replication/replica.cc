@@ -675,6 +675,7 @@ void Replica::update_base_copier() {
 }
 
 void Replica::update_reverter() {
+  context_.revert_budget.track_revert(context_.log.get_head());
   if (reverter_ && (!primary_ || !reverter_->is_current())) {
     reverter_.reset();
   }

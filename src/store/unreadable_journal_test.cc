@@ -34,6 +34,25 @@ TEST_F(UnreadableJournalTest, UnusedBlocksAreSkippedAndThenRewritten) {
   EXPECT_TRUE(world.run_until([&] { return unreadable_blocks.empty(); }, 10s));
 }
 
+// A power loss leaves one in each unfinished record, and a stalled device has many of those.
+TEST_F(UnreadableJournalTest, ManyScatteredBlocksAreNoFailureOfTheDevice) {
+  for (uint64_t offset = 2; offset < 54; ++offset) {
+    if (offset % 3 != 0) {
+      make_unreadable(journal_end + offset);
+    }
+  }
+  ASSERT_TRUE(restart_store());
+  EXPECT_TRUE(has_data({0, 8}, 1));
+  EXPECT_EQ(get_damaged_position(), LogPosition{});
+}
+
+TEST_F(UnreadableJournalTest, ManyConsecutiveBlocksAreAFailureOfTheDevice) {
+  for (uint64_t offset = 2; offset < 36; ++offset) {
+    make_unreadable(journal_end + offset);
+  }
+  EXPECT_EQ(restart_store().error().code, ErrorCode::kIoError);
+}
+
 TEST_F(UnreadableJournalTest, BlockAtTheEndMayHaveHeldAnAcknowledgedRecord) {
   make_unreadable(journal_end);
   ASSERT_TRUE(restart_store());

@@ -19,7 +19,6 @@ constexpr Duration kUpdateApplyTimeout = 100ms;
 constexpr size_t kMaxWaiterCount = 8192;
 // Retries of control operations each append an entry, so a group without a quorum limits them.
 constexpr size_t kMaxControlWaiterCount = 16;
-constexpr uint64_t kMaxRevertBudgetBytes = 16 << 20;
 
 size_t get_data_size(const LogEntry& entry) {
   const Mutation* mutation = entry.get_mutation();
@@ -52,13 +51,10 @@ bool has_imported_contents(const GroupHead& head) {
                                head.catalog_mark->import_base_epoch == kStandbyImportEpoch);
 }
 
-// What a group's revert may add beyond find_revert_limit(), so that a small one finishes. A
-// volume's groups share a tenth of the data space that the limit leaves to other volumes.
-uint64_t get_revert_budget_bytes(const MemberContext& context) {
-  const uint32_t group_count =
-      context.get_metadata().label.layout.get_group_count(context.log.get_head().volume_size_bytes);
-  const uint64_t volume_budget_bytes = context.node.store.get_statistics().capacity_bytes / 200;
-  return std::min(volume_budget_bytes / std::max(group_count, 1U), kMaxRevertBudgetBytes);
+bool has_revert_budget(const MemberContext& context, uint64_t size_bytes) {
+  return context.revert_budget.has_space(
+      size_bytes, context.get_metadata().label.layout.get_group_count(
+                      context.log.get_head().volume_size_bytes));
 }
 
 }  // namespace
@@ -235,14 +231,13 @@ std::optional<Reason> Primary::append_mutation(Mutation&& mutation) {
   const size_t excess_bytes = exceeds_revert_limit(mutation) ? mutation.data.size() : 0;
   if (!(is_mutation_admissible(mutation, level) || is_shrinking_trim(context_, mutation) ||
         (level < SpaceLevel::kCritical && is_replacing_revert_write(context_, mutation))) ||
-      (excess_bytes != 0 &&
-       revert_excess_bytes_ + excess_bytes > get_revert_budget_bytes(context_)) ||
+      (excess_bytes != 0 && !has_revert_budget(context_, excess_bytes)) ||
       !append_operation(std::move(mutation))) {
     count_rare_path<"replication.write_refused_for_space">();
     return context_.node.get_time() < context_.node.space_wait_deadline ? busy_reason
                                                                         : Reason::kNoSpace;
   }
-  revert_excess_bytes_ += excess_bytes;
+  context_.revert_budget.add_used_bytes(excess_bytes);
   return std::nullopt;
 }
 
@@ -316,9 +311,6 @@ Result<> Primary::append_operation(Operation operation) {
     last_control_index_ = index;
   } else if (std::get<Mutation>(operation).kind == Mutation::Kind::kEmpty) {
     last_empty_index_ = index;
-  }
-  if (std::holds_alternative<Fence>(operation)) {
-    revert_excess_bytes_ = 0;
   }
   const bool is_membership = std::holds_alternative<Membership>(operation);
   STEADYDISK_CHECK(!is_membership || context_.log.is_membership_committed(),

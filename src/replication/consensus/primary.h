@@ -94,8 +94,6 @@ class Primary {
   uint32_t last_device_us_ = 0;
   SpaceCredit space_credit_;
   size_t inherited_bytes_ = 0;  // Uncommitted data of earlier terms.
-  // What a revert has added beyond find_revert_limit(), in this term and under the latest fence.
-  uint64_t revert_excess_bytes_ = 0;
   LogIndex last_control_index_ = 0;
   LogIndex last_empty_index_ = 0;  // Of this term's last empty mutation.
   std::vector<AppendStream> streams_;

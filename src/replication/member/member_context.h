@@ -6,6 +6,7 @@
 #include "replication/member/partial_copies.h"
 #include "replication/member/promise_store.h"
 #include "replication/member/replica_log.h"
+#include "replication/member/revert_budget.h"
 
 namespace steadydisk {
 
@@ -19,6 +20,7 @@ struct MemberContext {
   ReplicaLog log;
   PartialCopies partial_copies;
   PromiseStore promises{node.store, stored, [this] { on_change(); }};
+  RevertBudget revert_budget{node};
   const GroupId group_id;
   const Member self;
   // The primary or candidate of the promised term, if known.

@@ -89,6 +89,7 @@ struct NodeContext {
   size_t log_cache_used_bytes = 0;
   size_t queued_fetch_count = 0;
   size_t spare_log_bytes = 0;
+  uint64_t revert_excess_bytes = 0;  // Maintained by RevertBudget.
   HedgePolicy hedge_policy;
   absl::btree_map<NodeId, size_t> uncommitted_bytes_by_peer;  // Maintained by SpaceCredit.
   Instant space_wait_deadline;  // Until then, a write that finds a store full waits for space.

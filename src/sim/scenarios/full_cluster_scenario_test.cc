@@ -222,6 +222,15 @@ TEST_F(FullClusterOperationTest, StalledRevertLeavesSpaceForOtherVolumes) {
   }
 }
 
+// The manager keeps handing the groups of such a revert to other voters.
+TEST_F(FullClusterOperationTest, StalledRevertStopsGrowing) {
+  start_stalled_revert();
+  world.run_for(40s);
+  const uint64_t used_bytes = get_status().nodes(0).statistics().used_bytes();
+  world.run_for(100s);
+  EXPECT_EQ(get_status().nodes(0).statistics().used_bytes(), used_bytes);
+}
+
 TEST_F(FullClusterOperationTest, RevertThatAddsNoDataFinishesOnNearlyFullNodes) {
   ASSERT_TRUE(write_all_chunks(3));
   fill_all_but_one_mebibyte();

@@ -6,8 +6,9 @@ namespace steadydisk {
 namespace {
 
 constexpr uint64_t kBlocksPerRead = 256;
-// Above it the device has failed, not some of its sectors. A failed read can take seconds.
-constexpr size_t kMaxUnreadableBlockCount = 32;
+// Above it the device has failed, not some of its sectors. The total has no limit, since a power
+// loss can leave an unreadable block in each of any number of unfinished records.
+constexpr size_t kMaxConsecutiveUnreadableCount = 32;
 
 }  // namespace
 
@@ -39,11 +40,13 @@ void JournalLoader::read_next_blocks() {
 void JournalLoader::finish_read(uint64_t block_count, const Result<>& result) {
   if (result) {
     position_ += block_count;
+    consecutive_unreadable_count_ = 0;
   } else if (block_count > 1) {
     failed_read_end_ = position_ + block_count;
   } else {
     last_error_ = result.error();
-    if (++unreadable_block_count_ > kMaxUnreadableBlockCount) {
+    ++unreadable_block_count_;
+    if (++consecutive_unreadable_count_ > kMaxConsecutiveUnreadableCount) {
       device_.report_failure(result.error());
       return;
     }

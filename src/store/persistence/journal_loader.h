@@ -5,7 +5,7 @@
 namespace steadydisk {
 
 // Reads the whole journal ring. A block that the device cannot read becomes zeros, which the
-// JournalReader treats as damage. An error is reported to `device` if many blocks are unreadable.
+// JournalReader treats as damage. `device` fails if many consecutive blocks are unreadable.
 class JournalLoader {
  public:
   JournalLoader(StoreDevice& device, const BlockRing& ring, Callback<Buffer> on_done);
@@ -25,6 +25,7 @@ class JournalLoader {
   uint64_t position_ = 0;
   uint64_t failed_read_end_ = 0;  // The blocks below it are read one at a time.
   size_t unreadable_block_count_ = 0;
+  size_t consecutive_unreadable_count_ = 0;
   Error last_error_;
 };
 

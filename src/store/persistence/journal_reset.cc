@@ -5,7 +5,7 @@
 namespace steadydisk {
 namespace {
 
-// A power loss can make a block of each write unreadable, and the loader tolerates only a few.
+// A power loss can make a block of each write unreadable, and a failed read can take seconds.
 constexpr size_t kMaxWritesInFlight = 16;
 
 void reset_from(StoreDevice& device, const BlockRing& ring, const Buffer& block, uint64_t position,
