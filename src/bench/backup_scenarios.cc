@@ -12,6 +12,7 @@
 #include "bench/scenarios.h"
 #include "bench/standby_site.h"
 #include "bench/storm.h"
+#include "group/types.h"
 
 namespace steadydisk::bench {
 namespace {
@@ -19,6 +20,7 @@ namespace {
 constexpr Duration kBackupInterval = 60s;
 constexpr int kIntervalCount = 5;
 constexpr Duration kFirstBackupTimeout = 10min;
+constexpr Duration kReclaimTimeout = 2min;
 constexpr Duration kStatusInterval = 500ms;
 
 // Without `volumes`, it covers all. Returns the time of its first run.
@@ -78,12 +80,42 @@ class BackupMonitor {
 };
 
 // Has finish_run() verify restores of the sampled snapshots, instead of the snapshots.
-BatchSummary restore_sample(ClusterRun& run, BackupRepository& repository,
-                            const std::string& snapshot) {
-  const std::vector<std::string> volumes =
+std::vector<std::string> back_up_sample(ClusterRun& run, BackupRepository& repository,
+                                        const std::string& snapshot) {
+  std::vector<std::string> volumes =
       run.redirect_snapshots(snapshot, BackupRepository::kRestoredPrefix);
   repository.create_backups(snapshot, volumes);
-  return repository.restore_snapshots(snapshot, volumes);
+  return volumes;
+}
+
+BatchSummary restore_sample(ClusterRun& run, BackupRepository& repository,
+                            const std::string& snapshot) {
+  return repository.restore_snapshots(snapshot, back_up_sample(run, repository, snapshot));
+}
+
+// Only the volumes' three copies may remain then. Anything else has leaked.
+void delete_all_snapshots(ClusterRun& run) {
+  proto::AdminRequest listing;
+  listing.mutable_list_snapshots();
+  const proto::AdminReply reply = send_checked_request(run, run.get_client_config(), listing);
+  proto::AdminRequest deletion;
+  deletion.mutable_delete_snapshots()->set_force(true);
+  deletion.mutable_delete_snapshots()->set_if_exists(true);
+  for (const proto::SnapshotInfo& snapshot : reply.snapshots()) {
+    proto::SnapshotName& name = *deletion.mutable_delete_snapshots()->add_names();
+    name.set_volume(snapshot.volume());
+    name.set_snapshot(snapshot.name());
+  }
+  run.await_request(run.begin_request(deletion));
+  const uint64_t data_bytes =
+      run.get_shape().disk_count * run.get_shape().disk_bytes * kReplicaCount;
+  const auto is_reclaimed = [&] {
+    return run.get_latest_sample().used_bytes <= data_bytes + data_bytes / 100;
+  };
+  if (!run.wait_until(is_reclaimed, get_time() + kReclaimTimeout) && !run.is_aborted()) {
+    run.abort_run(fmt::format("space has leaked: used_bytes={} without snapshots, expected {}",
+                              run.get_latest_sample().used_bytes, data_bytes));
+  }
 }
 
 // Returns the seconds that `action` takes in this process.
@@ -143,7 +175,9 @@ void run_backup(Report& report, const BenchOptions& options) {
   }
   run.snapshot_all_volumes("last");
   run.stop_traffic();
-  restore_sample(run, repository, "last");
+  const std::vector<std::string> sampled_volumes = back_up_sample(run, repository, "last");
+  delete_all_snapshots(run);
+  repository.restore_snapshots("last", sampled_volumes);
   run.finish_run();
 
   report_rebuild(report, run, fault_time);
