@@ -240,7 +240,12 @@ void GroupReconciler::reconcile_new_group(GroupEntry& group) {
     return;
   }
   create_members(group, health);
-  if (group.commits[GroupEntry::kBarrier].requested == 0 && !is_spare_awaited(group) &&
+  if (group.volume->record.has_revert()) {
+    return;  // A revert covers only the groups that were ready at its start.
+  }
+  if (group.commits[GroupEntry::kBarrier].committed != 0) {
+    finish_volume_operations(*group.volume);  // It may have waited for a revert.
+  } else if (group.commits[GroupEntry::kBarrier].requested == 0 && !is_spare_awaited(group) &&
       std::ranges::all_of(health.voters, &MemberHealth::is_voting)) {
     // A resized volume's groups thus start at its attachment.
     start_commit(group, GroupEntry::kBarrier, 1, make_manager_fence(state_, group));

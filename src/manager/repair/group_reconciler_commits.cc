@@ -75,7 +75,7 @@ void GroupReconciler::finish_volume_operations(VolumeState& volume) {
   proto::VolumeRecord& record = volume.record;
   const size_t ready_count = volume.get_ready_group_count();
   const bool have_new_groups_started =
-      ready_count < volume.groups.size() &&
+      ready_count < volume.groups.size() && !record.has_revert() &&
       volume.have_groups_committed(GroupEntry::kBarrier, 1, ready_count, volume.groups.size());
   if (have_new_groups_started && record.is_ready()) {
     finish_resize(state_, volume);
@@ -105,6 +105,9 @@ void GroupReconciler::finish_volume_operations(VolumeState& volume) {
     count_rare_path<"manager.volume_reverted">();
     record.clear_revert();
     state_.save_volume(volume);
+    if (record.target_size_bytes() != 0) {
+      state_.mark_volume_dirty(volume);
+    }
   }
   if (record.is_snapshot_update_pending() &&
       volume.have_groups_committed(GroupEntry::kSnapshots, volume.snapshot_revision)) {

@@ -28,10 +28,6 @@ Result<> check_revertible(const AdminContext& context, const VolumeState& volume
     return make_error(ErrorCode::kFailedPrecondition,
                       "volume '{}' is a clone whose copy has not ended", record.name());
   }
-  if (record.target_size_bytes() != 0) {
-    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is being resized",
-                      record.name());
-  }
   // A promotion replaces an unfinished import, and its volume is unusable while it waits for space.
   if (context.jobs->standbys.is_being_promoted(record.name())) {
     return check_origin_not_lost(record);

@@ -67,5 +67,78 @@ TEST_F(StalledOperationTest, CreationAndResizeEndAlthoughOneDeviceHangs) {
   EXPECT_TRUE(verify_volume());
 }
 
+// With three hosts, the groups that a resize adds wait for a host that has just failed.
+class StalledResizeTest : public ClusterFixture {
+ protected:
+  static constexpr uint64_t kNewSizeBytes = 32 << 20;
+
+  StalledResizeTest() : ClusterFixture(3) {}
+
+  void SetUp() override {
+    ClusterFixture::SetUp();
+    ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
+    ASSERT_TRUE(write_all_chunks(2));
+    volume.reset();
+    ASSERT_TRUE(execute_request("detach_volumes { names: 'v' }"));
+    failed_node_.get_process().set_paused(true);
+    ASSERT_FALSE(execute_request(
+        fmt::format("resize_volume {{ name: 'v' size_bytes: {} }}", kNewSizeBytes)));
+    ASSERT_EQ(get_volume().state(), "resizing");
+  }
+
+  proto::VolumeInfo get_volume() {
+    return execute_request("list_volumes { name: 'v' }").value().volumes(0);
+  }
+  Result<proto::AdminReply> start_revert() {
+    return execute_request("revert_volumes { names { volume: 'v' snapshot: 's' } }");
+  }
+  // Returns once the node has resumed, and the revert is still reading.
+  void resume_node_during_revert() {
+    set_read_delay(3s);
+    ASSERT_TRUE(start_revert());
+    world.run_for(100ms);
+    failed_node_.get_process().set_paused(false);
+    world.run_for(2s);
+    ASSERT_TRUE(get_volume().has_copy());
+    set_read_delay({});
+  }
+  void set_read_delay(Duration delay) {
+    for (const auto& node : cluster.get_nodes()) {
+      node->get_disk().get_options().extra_read_delay = delay;
+    }
+  }
+  void expect_reverted_contents() {
+    world.run_for(10s);
+    ASSERT_TRUE(execute_request("attach_volumes { names: 'v' gateway: 'gateway0' }"));
+    volume = open_export("v");
+    acknowledged_seeds.fill(1);
+    EXPECT_TRUE(verify_volume());
+  }
+
+  NodeHost& failed_node_ = *cluster.get_nodes().back();
+};
+
+TEST_F(StalledResizeTest, RevertEndsWithoutTheHost) {
+  ASSERT_TRUE(start_revert());
+  expect_reverted_contents();
+  failed_node_.get_process().set_paused(false);
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+  EXPECT_EQ(get_volume().size_bytes(), kNewSizeBytes);
+}
+
+TEST_F(StalledResizeTest, BothEndIfTheHostReturnsDuringTheRevert) {
+  ASSERT_NO_FATAL_FAILURE(resume_node_during_revert());
+  world.run_for(10s);
+  EXPECT_EQ(get_volume().size_bytes(), kNewSizeBytes);
+  expect_reverted_contents();
+}
+
+TEST_F(StalledResizeTest, ResizeEndsAfterAnAbortOfTheRevert) {
+  ASSERT_NO_FATAL_FAILURE(resume_node_during_revert());
+  ASSERT_TRUE(execute_request("abort_reverts { names { volume: 'v' snapshot: 's' } }"));
+  world.run_for(10s);
+  EXPECT_EQ(get_volume().size_bytes(), kNewSizeBytes);
+}
+
 }  // namespace
 }  // namespace steadydisk::sim
