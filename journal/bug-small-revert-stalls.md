@@ -15,6 +15,5 @@ would let a large one fill the nodes, and would include any group that starts af
 
 **Tests.** `FullClusterOperationTest.SmallRevertsFinishOnNearlyFullNodes` and `test_standby_with_imported_trims_is_promoted_on_nearly_full_nodes`.
 
-**Cost and limits.** A paused revert leaves other volumes 4.5% instead of 5%. The budget is in the primary's memory, so each new primary, fence and reverted volume
-has another, and many of them can reach 95%. A revert that exceeds the budget is still accepted between 90 and 95%, and pauses. A manager of 0.3.0 does not send the
+**Cost and limits.** A paused revert leaves other volumes 4.5% instead of 5%. The budget was at first in the primary's memory, which [let it grow](bug-paused-revert-grows.md). A revert that exceeds the budget is still accepted between 90 and 95%, and pauses. A manager of 0.3.0 does not send the
 standby's mark, so a promotion has only the budget until a newer manager has run an import.

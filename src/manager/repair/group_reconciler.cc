@@ -246,7 +246,7 @@ void GroupReconciler::reconcile_new_group(GroupEntry& group) {
   if (group.commits[GroupEntry::kBarrier].committed != 0) {
     finish_volume_operations(*group.volume);  // It may have waited for a revert.
   } else if (group.commits[GroupEntry::kBarrier].requested == 0 && !is_spare_awaited(group) &&
-      std::ranges::all_of(health.voters, &MemberHealth::is_voting)) {
+             std::ranges::all_of(health.voters, &MemberHealth::is_voting)) {
     // A resized volume's groups thus start at its attachment.
     start_commit(group, GroupEntry::kBarrier, 1, make_manager_fence(state_, group));
   }
@@ -378,7 +378,24 @@ MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth&
       member_id = group.record.voters(static_cast<int>(voter - health.voters.begin())).id();
     }
   }
-  return time_impairment(group, member_id != 0 ? member_id : find_stalled_fill(group, health));
+  const MemberId expired_id =
+      time_impairment(group, member_id != 0 ? member_id : find_stalled_fill(group, health));
+  return expired_id != 0 && may_need_impaired_voter(group) ? 0 : expired_id;
+}
+
+// A link fault rests on a few observers, which can all be across a partition. The voter may then
+// have a quorum with one other, whereas a successor on the third one's side would end that.
+bool GroupReconciler::may_need_impaired_voter(const GroupEntry& group) {
+  const auto& voters = group.record.voters();
+  const auto voter =
+      std::ranges::find(voters, group.impairment.member_id, &proto::MemberRecord::id);
+  const NodeFault fault = state_.get_node(voter->node_id()).fault;
+  const Instant start_time =
+      std::max(group.impairment.start_time, context_.get_time() - links_.get_timeout());
+  const auto is_other_voter = [&](int index) { return &voters[index] != &*voter; };
+  return (fault == NodeFault::kUnreachable || fault == NodeFault::kCannotConnect) &&
+         links_.find_unconfirmed_link(group, start_time, is_other_voter,
+                                      /*includes_gateways=*/false);
 }
 
 // The node's whole traffic counts, because a fill can wait in its queue for minutes.

@@ -296,14 +296,13 @@ void SnapshotScheduler::start_run(Entry& entry, int64_t due_time) {
   const Result<> selected =
       select_missing_snapshots(record, due_time, *creation.mutable_create_snapshots());
   execute_request(creation, [=, this, &entry](const Result<>& created) {
-    execute_request(
-        make_backup(entry.record, due_time), [=, this, &entry](const Result<>& started) {
-          const Result<> added = !created ? created : started;
-          execute_request(
-              make_deletion(entry, due_time), [=, this, &entry](const Result<>& deleted) {
-                finish_run(entry, due_time, !added ? added : !deleted ? deleted : selected);
-              });
-        });
+    execute_request(make_backup(entry.record, due_time), [=, this,
+                                                          &entry](const Result<>& started) {
+      const Result<> added = !created ? created : started;
+      execute_request(make_deletion(entry, due_time), [=, this, &entry](const Result<>& deleted) {
+        finish_run(entry, due_time, !added ? added : !deleted ? deleted : selected);
+      });
+    });
   });
 }
 

@@ -52,9 +52,9 @@ bool has_imported_contents(const GroupHead& head) {
 }
 
 bool has_revert_budget(const MemberContext& context, uint64_t size_bytes) {
-  return context.revert_budget.has_space(
-      size_bytes, context.get_metadata().label.layout.get_group_count(
-                      context.log.get_head().volume_size_bytes));
+  return context.revert_budget.has_space(size_bytes,
+                                         context.get_metadata().label.layout.get_group_count(
+                                             context.log.get_head().volume_size_bytes));
 }
 
 }  // namespace

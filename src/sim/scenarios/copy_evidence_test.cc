@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "sim/cluster/copy_tracker.h"
 #include "sim/scenarios/cluster_fixture.h"
 #include "simio/expected_failure.h"
@@ -115,6 +117,55 @@ TEST_P(IdleLinkTest, BrokenLinkDegradesItsGroupAndBlamesNoNode) {
 }
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, IdleLinkTest, testing::Values(4, 24));
+
+// Only a few nodes observe each node, so they can all be across a partition that the manager and
+// the gateway span.
+class PartitionedObserverTest : public CopyEvidenceTest {
+ protected:
+  PartitionedObserverTest() : CopyEvidenceTest(16) {}
+
+  void separate_nodes(const std::set<const NodeHost*>& side) {
+    for (const auto& node : cluster.get_nodes()) {
+      for (const NodeHost* member : side) {
+        world.get_network().set_partitioned(member->get_name(), node->get_name(),
+                                            !side.contains(node.get()));
+      }
+    }
+  }
+  // Cuts two voters and another node off from the rest, such that only one voter gets a fault.
+  bool separate_voter_from_its_observers() {
+    for (const auto& third : cluster.get_nodes()) {
+      if (std::ranges::count(voters, third.get()) > 0) {
+        continue;
+      }
+      separate_nodes({voters[0], voters[1], third.get()});
+      world.run_for(5s);
+      const Faults faults = list_faults();
+      if (faults.contains(voters[0]->get_name()) != faults.contains(voters[1]->get_name())) {
+        return true;
+      }
+      world.get_network().heal_partitions();
+      world.run_for(5s);
+    }
+    return false;
+  }
+};
+
+TEST_F(PartitionedObserverTest, VoterThatItsGroupNeedsIsNotReplaced) {
+  ASSERT_TRUE(separate_voter_from_its_observers());
+  world.run_for(30s);
+  EXPECT_TRUE(write_all_chunks(2));
+  world.get_network().heal_partitions();
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+}
+
+TEST_F(PartitionedObserverTest, VolumeThatServesIsNotUnavailable) {
+  separate_nodes({voters[0], voters[1]});
+  world.run_for(5s);
+  ASSERT_TRUE(write_all_chunks(2));
+  world.run_for(1s);
+  run_expected_failure([&] { EXPECT_EQ(get_status().unavailable_volume_count(), 0); });
+}
 
 TEST_F(CopyEvidenceTest, CloneLeavesANodeThatCannotFetchFromItsOrigin) {
   ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
