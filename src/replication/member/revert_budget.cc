@@ -7,10 +7,8 @@ namespace steadydisk {
 namespace {
 
 constexpr uint64_t kMaxGroupBytes = 16 << 20;
-// A node also stores what two other primaries add, so all reverts take at most 3% of the 5% that
-// the limit leaves to other volumes.
-constexpr uint64_t kCapacityPerNodeByte = 100;
-constexpr uint64_t kCapacityPerVolumeByte = 200;
+// A node also stores what two other primaries add, so all reverts take about 1.5% of its capacity.
+constexpr uint64_t kCapacityPerBudgetByte = 200;
 
 }  // namespace
 
@@ -22,10 +20,10 @@ void RevertBudget::track_revert(const GroupHead& head) {
 }
 
 bool RevertBudget::has_space(uint64_t size_bytes, uint32_t group_count) const {
-  const uint64_t capacity_bytes = node_.store.get_statistics().capacity_bytes;
-  const uint64_t group_bytes = capacity_bytes / kCapacityPerVolumeByte / std::max(group_count, 1U);
-  return used_bytes_ + size_bytes <= std::min(group_bytes, kMaxGroupBytes) &&
-         node_.revert_excess_bytes + size_bytes <= capacity_bytes / kCapacityPerNodeByte;
+  const uint64_t node_bytes = node_.store.get_statistics().capacity_bytes / kCapacityPerBudgetByte;
+  const uint64_t group_bytes = std::min(node_bytes / std::max(group_count, 1U), kMaxGroupBytes);
+  return used_bytes_ + size_bytes <= group_bytes &&
+         node_.revert_excess_bytes + size_bytes <= node_bytes;
 }
 
 void RevertBudget::add_used_bytes(uint64_t size_bytes) {
