@@ -55,6 +55,13 @@ void disown_unverified_versions(MemberContext& context, const GroupState& state)
   });
 }
 
+// A further entry could be neither acknowledged nor applied, and would only take metadata space.
+bool is_log_waiting_for_hung_device(const MemberContext& context) {
+  constexpr Duration kMinHangDuration = 500ms;
+  return context.log.get_durable_index() < context.log.get_last_index() &&
+         context.node.store.get_device_delay() >= kMinHangDuration;
+}
+
 }  // namespace
 
 void Backup::handle_append(ChannelId channel, AppendRequest&& request) {
@@ -75,7 +82,9 @@ void Backup::handle_append(ChannelId channel, AppendRequest&& request) {
 
   // Control entries are few and small, and a takeover or a replacement may be waiting for them.
   const bool is_control = request.entry && request.entry->get_mutation() == nullptr;
-  bool is_refused = request.needs_reply && !is_control && context_.node.is_store_backlogged();
+  bool is_refused = is_control ? !log.contains_position(request.entry->position) &&
+                                     is_log_waiting_for_hung_device(context_)
+                               : request.needs_reply && context_.node.is_store_backlogged();
   // The reserve is for entries that wait for this member. It skips others once they have committed.
   if (request.entry && !is_control && !request.may_use_reserve &&
       !log.contains_position(request.entry->position) &&

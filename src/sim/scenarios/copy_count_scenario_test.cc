@@ -289,7 +289,7 @@ TEST_F(UnreplacedHungDeviceTest, ControlEntriesDoNotFillItsMetadata) {
     ASSERT_TRUE(execute_request("detach_volumes { names: 'wide' }"));
   }
   world.run_for(1s);
-  run_expected_failure([&] { EXPECT_FALSE(is_full()); });
+  EXPECT_FALSE(is_full());
   EXPECT_TRUE(write_chunk(0, 2));
   node.get_disk().set_hanging(false);
   EXPECT_EQ(wait_until_healthy(), std::nullopt);
