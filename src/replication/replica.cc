@@ -284,7 +284,11 @@ void Replica::handle_message(ChannelId channel, InstallRequest&& request) {
       (request.state.head.doubtful_writes.empty() || may_store_doubt(context_, request.state)) &&
       follow_primary(channel, request.header, request.term, request.stream_id)) {
     std::vector<BlockVersion> versions = context_.log.list_unreadable_versions();
+    const LogIndex applied_index = context_.log.get_applied_index();
     backup_.handle_install(channel, std::move(request));
+    if (context_.log.get_applied_index() != applied_index) {
+      history_trimmer_.clear_silence_indexes();
+    }
     // No fill reads the other copy of an applied write, which may be corrupt in other blocks.
     std::erase_if(versions, [&](const BlockVersion& version) {
       return version.index > context_.log.get_applied_index() ||
@@ -304,6 +308,7 @@ void Replica::handle_message(ChannelId /*channel*/, const AppendReply& reply) {
 }
 
 void Replica::record_contact(const Member& member) {
+  history_trimmer_.record_contact(member.id);
   if (restart_check_) {
     restart_check_->add_contact(member);
   }

@@ -109,7 +109,7 @@ class Replica {
   void handle_message(ChannelId channel, PartialEntry&& partial);
   void handle_message(ChannelId channel, SpareOffer&& offer);
 
-  // Lets a restart check query a member that its own log does not name.
+  // Also lets a restart check query a member that its own log does not name.
   void record_contact(const Member& member);
   void learn_peer_history(const Member& peer, std::span<const LogPosition> term_starts,
                           LogIndex applied_index);

@@ -43,6 +43,26 @@ class TermHistoryTest : public GroupFixture {
     alternate_primary_with(4);
   }
 
+  // Member 4 skips the write of seed 1 during an earlier outage, and cannot fill its gap.
+  void skip_write_on_member_4() {
+    begin_earlier_outage();
+    drop_messages<FetchRequest>();
+    isolated_ids = {4};
+    ASSERT_TRUE(write_block(1, 0, 1));
+    isolated_ids.clear();
+    world.run_for(2s);
+    ASSERT_TRUE(get_gaps(4).contains(watermark.index));
+  }
+
+  // The log of member 2 then ends in a term of which members 1 and 4 have every index.
+  void stop_member_2_in_a_later_term() {
+    for (const NodeId id : {4, 1, 4, 1}) {
+      ASSERT_TRUE(elect_primary(id));
+      world.run_for(500ms);
+    }
+    get_member(2).lose_power();
+  }
+
   void raise_cluster_version() {
     for (const NodeId id : {1, 2, 3, 4}) {
       get_member(id).get_context().runtime.versions.raise_cluster_version(kNewestVersion);
@@ -192,6 +212,91 @@ TEST_F(TermHistoryTest, LastWriteOutlastsAnEarlierOutage) {
   isolated_ids = {1};
   get_member(2).restart();
   expect_write_without_member_1({4, 2});
+}
+
+TEST_F(TermHistoryTest, ReturningHolderSuppliesAWriteFromBeforeItsLastTerm) {
+  skip_write_on_member_4();
+  stop_member_2_in_a_later_term();
+  alternate_primary_with(4);
+  EXPECT_LT(count_term_starts(1), 4 * GroupState::kMaxTermStarts);
+  EXPECT_LT(count_term_starts(4), 5 * GroupState::kMaxTermStarts);
+  get_member(2).restart();
+  world.run_for(2s);
+  ASSERT_TRUE(elect_primary(1));
+  expect_write_without_member_1({4, 2});
+}
+
+TEST_F(TermHistoryTest, LastTermOfASilentHolderSurvivesRestartsOfTheOthers) {
+  skip_write_on_member_4();
+  stop_member_2_in_a_later_term();
+  alternate_primary_with(4);
+  for (const NodeId id : {1, 4}) {
+    get_member(id).lose_power();
+    get_member(id).restart();
+  }
+  world.run_for(2s);
+  ASSERT_TRUE(elect_primary(1));
+  alternate_primary_with(4);
+  isolated_ids = {1};
+  get_member(2).restart();
+  expect_write_without_member_1({4, 2});
+}
+
+// Member 4 is cut off while member 2 returns for 200 terms, and then installs the state of member 1.
+TEST_F(TermHistoryTest, InstalledHistoryKeepsTheLastTermOfASilentHolder) {
+  skip_write_on_member_4();
+  isolated_ids = {2};
+  alternate_primary_with(4);
+  isolated_ids = {4};
+  world.run_for(2s);
+  alternate_primary_with(2);
+  get_member(2).lose_power();
+  isolated_ids.clear();
+  world.run_for(2s);
+  alternate_primary_with(4);
+  isolated_ids = {1};
+  get_member(2).restart();
+  expect_write_without_member_1({4, 2});
+}
+
+// Member 2 runs between two rounds of probes, which have backed off.
+TEST_F(TermHistoryTest, HolderThatHasBrieflyReturnedSuppliesItsWrite) {
+  skip_write_on_member_4();
+  stop_member_2_in_a_later_term();
+  alternate_primary_with(4);
+  world.run_for(60s);
+  drop_messages<FetchRequest, HeldIndexReply>();
+  get_member(2).restart();
+  world.run_for(1s);
+  ASSERT_TRUE(elect_primary(1));
+  world.run_for(100ms);
+  get_member(2).lose_power();
+  drop_messages<FetchRequest>();
+  alternate_primary_with(4);
+  isolated_ids = {1};
+  get_member(2).restart();
+  world.run_for(1s);
+  isolated_ids.clear();
+  get_member(1).lose_power();
+  deliver_all_messages();
+  ASSERT_TRUE(elect_primary(4));
+  ASSERT_TRUE(wait_until_complete(4));
+  EXPECT_TRUE(has_data(4, 0, 1));
+}
+
+// Member 2 follows 200 terms, and no other member learns how far it has come.
+TEST_F(TermHistoryTest, HolderThatAnsweredNoProbeSuppliesAWriteFromBeforeItsLastTerm) {
+  raise_cluster_version();
+  skip_write_on_member_4();
+  is_dropped = [](NodeId source, NodeId, const Message& message) {
+    return source == 2 || std::holds_alternative<FetchRequest>(message);
+  };
+  alternate_primary_with(4);
+  stop_member_2_in_a_later_term();
+  alternate_primary_with(4);
+  isolated_ids = {1};
+  get_member(2).restart();
+  run_expected_failure([&] { expect_write_without_member_1({4, 2}); });
 }
 
 TEST_F(TermHistoryTest, ReturningHolderDiscardsItsUncommittedWrite) {

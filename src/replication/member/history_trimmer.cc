@@ -13,6 +13,12 @@ constexpr Duration kMaxProbeInterval = 30s;
 // A silent member's log ends in the history as it was when the member stopped, or just after it.
 // With that part, the member keeps its tail as a third copy, and a divergence is still detected.
 constexpr size_t kMaxUnmatchedTermCount = GroupState::kMaxTermStarts + 16;
+// A member that has missed a probe can still have received the first entries of this many terms.
+constexpr size_t kSilenceMarginTermCount = 4;
+
+LogIndex find_prefix_end(const IntervalSet& indexes) {
+  return indexes.contains(kBaseIndex) ? indexes.get_intervals().front().end : 0;
+}
 
 IntervalSet list_held_indexes(LogIndex applied_index, const IntervalSet& gaps) {
   IntervalSet indexes{{kBaseIndex, applied_index + 1}};
@@ -61,6 +67,10 @@ void HistoryTrimmer::send_probes() {
                                                         list_lacking_indexes(context_))] {
         own_indexes_ = indexes;
         peer_indexes_ = {};
+        peer_prefix_end_ = 0;
+        for (auto& [member_id, peer] : peers_) {
+          peer.has_answered = false;
+        }
         const GroupState& state = context_.log.get_applied_state();
         for (const Member& member : context_.list_version_sources()) {
           context_.node.transport.send_to_peer(
@@ -82,24 +92,51 @@ void HistoryTrimmer::handle_reply(const HeldIndexReply& reply) {
       context_.log.contradicts_commit(reply.applied_position)) {
     return;
   }
-  std::erase_if(matched_indexes_,
-                [&](const auto& entry) { return !contains_member(peers, entry.first); });
-  matched_indexes_[reply.header.sender.id] = reply.applied_position.index;
+  std::erase_if(peers_, [&](const auto& entry) { return !contains_member(peers, entry.first); });
+  peers_[reply.header.sender.id] = {.matched_index = reply.applied_position.index,
+                                    .has_answered = true};
+  for (const Member& member : peers) {
+    if (PeerProgress& peer = peers_[member.id]; !peer.has_answered && !peer.silence_index) {
+      peer.silence_index = std::max(context_.log.get_commit_index(), reply.applied_position.index);
+    }
+  }
   const IntervalSet indexes =
       list_held_indexes(reply.applied_position.index, reply.missing_indexes);
   for (const Interval interval : indexes.get_intervals()) {
     peer_indexes_.insert(interval);
   }
+  peer_prefix_end_ = std::max(peer_prefix_end_, find_prefix_end(indexes));
   drop_terms();
+}
+
+void HistoryTrimmer::record_contact(MemberId member_id) {
+  if (const auto peer = peers_.find(member_id); peer != peers_.end()) {
+    peer->second.silence_index.reset();
+  }
+}
+
+void HistoryTrimmer::clear_silence_indexes() {
+  for (auto& [member_id, peer] : peers_) {
+    peer.silence_index.reset();
+  }
 }
 
 LogIndex HistoryTrimmer::get_matched_index() const {
   LogIndex index = context_.log.get_applied_index();
-  for (const Member& member : context_.list_version_sources()) {
-    const auto entry = matched_indexes_.find(member.id);
-    index = std::min(index, entry != matched_indexes_.end() ? entry->second : 0);
+  for (const auto& [member_id, peer] : peers_) {
+    index = std::min(index, peer.matched_index);
   }
   return index;
+}
+
+bool HistoryTrimmer::may_peer_end_in_term(const std::vector<LogPosition>& starts,
+                                          size_t offset) const {
+  const LogIndex margin_index = starts[offset - std::min(offset, kSilenceMarginTermCount)].index;
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const PeerProgress& peer = entry.second;
+    return starts[offset + 1].index > peer.matched_index &&
+           (!peer.silence_index || margin_index <= *peer.silence_index);
+  });
 }
 
 void HistoryTrimmer::drop_terms() {
@@ -108,6 +145,7 @@ void HistoryTrimmer::drop_terms() {
   // No acknowledged entry depends on these terms, so they do not use the metadata's reserve.
   const bool keeps_unmatched_terms =
       context_.node.store.get_space_level() == SpaceLevel::kAvailable;
+  const LogIndex replicated_prefix_end = std::min(find_prefix_end(own_indexes_), peer_prefix_end_);
   size_t unmatched_count = 0;
   const std::vector<LogPosition> starts = context_.log.get_applied_state().term_starts;
   for (size_t offset = 0; offset + GroupState::kMaxTermStarts < starts.size(); ++offset) {
@@ -117,6 +155,9 @@ void HistoryTrimmer::drop_terms() {
     }
     if (keeps_unmatched_terms && indexes.end > matched_index &&
         ++unmatched_count <= kMaxUnmatchedTermCount) {
+      continue;
+    }
+    if (indexes.end > replicated_prefix_end && may_peer_end_in_term(starts, offset)) {
       continue;
     }
     if (replicated_indexes.contains_all({indexes})) {
