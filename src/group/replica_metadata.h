@@ -30,8 +30,12 @@ struct RestartRecord {
   LogPosition damaged_position;
   // The manager's record of the store is above `mark`.
   bool is_rolled_back = false;
+  // An older image of the store has run in its place, without a vote that a manager knows of. No
+  // record of the manager vouches for the member.
+  bool is_former_disk = false;
 
   STEADYDISK_FIELDS(mark, damaged_position, is_rolled_back)
+  STEADYDISK_FIELDS_SINCE(5, is_former_disk)
 };
 
 // A resumable scan that fetches the versions in `indexes` from other members.

@@ -271,9 +271,13 @@ void ManagerSession::handle_registered(const proto::NodeRegistered& registered) 
     return;
   }
   parts_.context.may_have_former_disk = registered.has_former_disk();
+  if (registered.has_verified_superseded_members()) {
+    *registration_.mutable_superseded_members() = registered.verified_superseded_members();
+  } else {
+    registration_.clear_superseded_members();
+  }
   if (!std::exchange(has_compared_record_, true)) {
     // The verdict precedes the new start count in the journal, so a crash cannot hide a rollback.
-    // An exempt voter keeps its old mark until its check ends, so no restart makes it intact.
     parts_.replicas.compare_with_record(recorded_mark, [&](MemberId member_id) {
       return registered.is_former_disk() &&
              !std::ranges::binary_search(registered.superseded_member_ids(), member_id);
@@ -487,6 +491,10 @@ void ManagerSession::send_reports(bool is_full_report) {
     report.set_member_id(member_id);
     if (const Replica* replica = parts_.replicas.find_replica(member_id)) {
       fill_report(*replica, report);
+      if (report.needs_rollback_record() && registration_.has_superseded_members() &&
+          std::ranges::count(registration_.superseded_members().member_ids(), member_id) == 0) {
+        registration_.mutable_superseded_members()->add_member_ids(member_id);
+      }
       if (is_full_report) {
         add_catalog_versions(replica->get_stored_replica(), report);
       }

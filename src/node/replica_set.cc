@@ -99,7 +99,9 @@ bool ReplicaSet::has_rolled_back_voter() const {
 void ReplicaSet::compare_with_record(StoreMark recorded_mark,
                                      absl::FunctionRef<bool(MemberId)> is_exempt) {
   for (auto& [member_id, replica] : replicas_) {
-    if (!is_exempt(member_id)) {
+    if (is_exempt(member_id)) {
+      replica.record_former_disk();
+    } else {
       replica.compare_with_record(recorded_mark);
     }
   }

@@ -111,6 +111,12 @@ void Replica::compare_with_record(StoreMark recorded_mark) {
   }
 }
 
+void Replica::record_former_disk() {
+  if (restart_check_) {
+    restart_check_->record_former_disk();
+  }
+}
+
 void Replica::confirm_rollback_record() {
   if (restart_check_) {
     restart_check_->confirm_rollback_record();

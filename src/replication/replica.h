@@ -63,8 +63,9 @@ class Replica {
   // A node has too many members for the cache, and a message touches most of one's state.
   void prefetch_state() const;
 
-  // Call once after a restart, with the manager's record of the store.
+  // Call one of these after a restart, with the manager's record of the store.
   void compare_with_record(StoreMark recorded_mark);
+  void record_former_disk();
   void confirm_rollback_record();
   void record_lost_member(MemberId member_id);
   void set_origin(OriginLocation origin);

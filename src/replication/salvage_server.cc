@@ -1,6 +1,7 @@
 #include "replication/salvage_server.h"
 
 #include "replication/member/log_reader.h"
+#include "replication/member/restart_record.h"
 #include "replication/transfer/base_copier.h"
 
 namespace steadydisk {
@@ -11,7 +12,7 @@ std::optional<LogPosition> find_lost_position(const std::optional<RestartRecord>
     return std::nullopt;
   }
   // The mark is cleared once the manager's record has been compared with it.
-  const bool may_be_rolled_back = restart->is_rolled_back || restart->mark != StoreMark{};
+  const bool may_be_rolled_back = may_have_lost_records(*restart) || restart->mark != StoreMark{};
   return may_be_rolled_back ? kUnknownPosition : restart->damaged_position;
 }
 

@@ -230,6 +230,8 @@ RULE_CONFIGURATIONS = {
     "SUPERSEDED_VOTER_IS_ROLLED_BACK": "former_disk",
     "ANSWERS_FOLLOW_ROLLBACK_RECORD": "former_disk",
     "ROLLBACK_DROPS_INHERITED_FORMER_DISKS": "former_disk",
+    "NODE_KEEPS_ONLY_VERIFIED_LIST": "former_disk",
+    "LEADER_MERGES_LIST_OF_NODE": "former_disk",
 }
 
 PROPERTY_VIOLATION = re.compile(

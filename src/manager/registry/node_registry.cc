@@ -386,6 +386,7 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   if (is_new_session) {
     rollback_recorder_.record_start(record, request);
   }
+  rollback_recorder_.verify_former_disk(record, request);
   record.set_is_replaced(false);
   record.set_order_epoch(context_.state.get_writer().get_order_epoch());
   context_.state.get_writer().put_record(record);
@@ -400,7 +401,7 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   reply.set_node_id(record.id());
   reply.set_start_count(record.start_count());
   *reply.mutable_recorded_mark() = record.mark();
-  describe_former_disk(record, request, reply);
+  rollback_recorder_.describe_former_disk(record, request, reply);
   reply.set_is_store_copy(record.is_store_copy());
   context_.send_when_durable(id, std::move(message));
   if (is_address_changed) {

@@ -13,6 +13,13 @@ bool is_former_disk(const proto::NodeRecord& record, const proto::StoreMark& mar
          mark.start_count() < record.former_disk().end_start_count();
 }
 
+bool is_list_of_disk(const proto::SupersededMembers& members,
+                     const proto::NodeRecord::FormerDisk& disk) {
+  return members.end_start_count() == disk.end_start_count() && !disk.has_returned() &&
+         !is_mark_lower(members.former_mark(), disk.mark()) &&
+         !is_mark_lower(disk.mark(), members.former_mark());
+}
+
 }  // namespace
 
 bool is_mark_lower(const proto::StoreMark& left, const proto::StoreMark& right) {
@@ -21,6 +28,7 @@ bool is_mark_lower(const proto::StoreMark& left, const proto::StoreMark& right) 
 }
 
 void RollbackRecorder::record_start(proto::NodeRecord& record, const proto::RegisterNode& request) {
+  dropped_disks_.erase(record.store_id());
   const bool is_rolled_back = is_mark_lower(request.restart_mark(), record.mark());
   if (is_rolled_back) {
     record.set_rollback_start_count(record.start_count());
@@ -35,7 +43,7 @@ void RollbackRecorder::record_start(proto::NodeRecord& record, const proto::Regi
   // At an earlier cluster version, a rolled-back voter does not wait for its record.
   if (is_rolled_back && request.cluster_version() > kPreviousVersion) {
     drop_inherited_former_disks();
-    recorded_store_ids_.insert(record.store_id());
+    verified_store_ids_.insert(record.store_id());
     *record.mutable_former_disk()->mutable_mark() = record.mark();
     record.mutable_former_disk()->set_end_start_count(record.start_count());
   }
@@ -45,20 +53,44 @@ void RollbackRecorder::record_start(proto::NodeRecord& record, const proto::Regi
 // but a later restore could make the new one stale too.
 void RollbackRecorder::drop_inherited_former_disks() {
   for (NodeState& node : state_.get_nodes()) {
-    if (node.record.has_former_disk() && !recorded_store_ids_.contains(node.record.store_id())) {
+    if (node.record.has_former_disk() && !verified_store_ids_.contains(node.record.store_id())) {
+      dropped_disks_[node.record.store_id()] = node.record.former_disk();
       node.record.clear_former_disk();
       state_.get_writer().put_record(node.record);
     }
   }
 }
 
-void describe_former_disk(const proto::NodeRecord& record, const proto::RegisterNode& request,
-                          proto::NodeRegistered& reply) {
+void RollbackRecorder::verify_former_disk(proto::NodeRecord& record,
+                                          const proto::RegisterNode& request) {
+  const auto dropped = dropped_disks_.extract(record.store_id());
+  const proto::NodeRecord::FormerDisk& disk = dropped ? dropped.mapped() : record.former_disk();
+  if (!request.has_superseded_members() || !is_list_of_disk(request.superseded_members(), disk)) {
+    return;
+  }
+  if (dropped) {
+    *record.mutable_former_disk() = disk;
+  }
+  for (const MemberId member_id : request.superseded_members().member_ids()) {
+    record_superseded_member(record, member_id);
+  }
+  verified_store_ids_.insert(record.store_id());
+}
+
+void RollbackRecorder::describe_former_disk(const proto::NodeRecord& record,
+                                            const proto::RegisterNode& request,
+                                            proto::NodeRegistered& reply) const {
   if (is_former_disk(record, request.restart_mark())) {
     reply.set_is_former_disk(true);
     *reply.mutable_superseded_member_ids() = record.former_disk().superseded_member_ids();
-  } else {
-    reply.set_has_former_disk(record.has_former_disk());
+  } else if (record.has_former_disk()) {
+    reply.set_has_former_disk(true);
+    if (verified_store_ids_.contains(record.store_id())) {
+      proto::SupersededMembers& members = *reply.mutable_verified_superseded_members();
+      *members.mutable_former_mark() = record.former_disk().mark();
+      members.set_end_start_count(record.former_disk().end_start_count());
+      *members.mutable_member_ids() = record.former_disk().superseded_member_ids();
+    }
   }
 }
 

@@ -29,7 +29,8 @@ inline void compare_restart_mark(RestartRecord& record, StoreMark recorded_mark)
 
 // True if the store may lack any durable change, a promise included.
 inline bool may_have_lost_records(const RestartRecord& record) {
-  return record.is_rolled_back || record.damaged_position == kUnknownPosition;
+  return record.is_rolled_back || record.is_former_disk ||
+         record.damaged_position == kUnknownPosition;
 }
 
 // True if the member's tail or restart record may be one that a release before 0.3.0 has torn or

@@ -50,13 +50,27 @@ RestartCheck::RestartCheck(MemberContext& context, StoreMark mark)
 }
 
 void RestartCheck::compare_with_record(StoreMark recorded_mark) {
-  if (comparison_time_) {
+  if (std::exchange(has_manager_record_, true)) {
     return;
   }
-  comparison_time_ = context_.node.get_time();
   context_.update_metadata(
       [&](ReplicaMetadata& metadata) { compare_restart_mark(*metadata.restart, recorded_mark); });
+  if (const RestartRecord& record = *context_.get_metadata().restart;
+      record.is_rolled_back || !record.is_former_disk) {
+    comparison_time_ = context_.node.get_time();
+  }
   update_decision();
+}
+
+// Below version 5 the member keeps its old mark instead, so its next start counts as a rollback.
+void RestartCheck::record_former_disk() {
+  if (!std::exchange(has_manager_record_, true) &&
+      context_.node.runtime.versions.get_cluster_version() > kRelease03Version) {
+    context_.update_metadata([](ReplicaMetadata& metadata) {
+      metadata.restart->is_former_disk = true;
+      metadata.restart->mark = {};
+    });
+  }
 }
 
 void RestartCheck::confirm_rollback_record() {

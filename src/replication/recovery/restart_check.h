@@ -16,8 +16,10 @@ class RestartCheck {
   // Records `mark`, the store's mark at this start, unless an earlier restart is still unverified.
   RestartCheck(MemberContext& context, StoreMark mark);
 
-  // Call with the manager's record, before the node reports a new mark. Only the first call counts.
+  // Call one of these with the manager's record, before the node reports a new mark. Only the first
+  // call counts.
   void compare_with_record(StoreMark recorded_mark);
+  void record_former_disk();
   // Call when the manager has answered needs_rollback_record().
   void confirm_rollback_record();
   // A member with an outdated membership learns of the current voters when they contact it.
@@ -54,6 +56,7 @@ class RestartCheck {
   const Instant start_time_;
   const std::optional<LogPosition> position_before_tear_;
   std::optional<Instant> comparison_time_;
+  bool has_manager_record_ = false;
   bool is_rollback_recorded_ = false;
   bool awaits_rollback_record_ = false;  // As of the last decision.
   Term minimum_term_ = 0;                // What the second round makes the voters promise.

@@ -27,6 +27,16 @@ class WrongDiskTest : public ClusterFixture {
     world.run_for(5s);
     return former_images;
   }
+
+  // The group waits for the third voter, which is down when the right disks return.
+  void start_right_disks_without_third_voter() {
+    const Images old_images = restart_nodes();
+    ASSERT_TRUE(write_all_chunks(2));
+    ASSERT_EQ(wait_until_healthy(), std::nullopt);
+    const Images right_images = restart_nodes(old_images);
+    cluster.get_nodes()[2]->crash(CrashKind::kKill);
+    restart_nodes(right_images);
+  }
 };
 
 TEST_F(WrongDiskTest, VolumeServesOnceTwoNodesHaveTheirRightDisksAgain) {
@@ -37,14 +47,44 @@ TEST_F(WrongDiskTest, VolumeServesOnceTwoNodesHaveTheirRightDisksAgain) {
   EXPECT_TRUE(verify_volume());
 }
 
-// The group waits for the third voter while the right disks first run.
 TEST_F(WrongDiskTest, RightDisksServeAfterASecondRestart) {
-  const Images old_images = restart_nodes();
-  ASSERT_TRUE(write_all_chunks(2));
+  ASSERT_NO_FATAL_FAILURE(start_right_disks_without_third_voter());
+  restart_nodes();
+  cluster.get_nodes()[2]->start();
+  EXPECT_TRUE(verify_volume());
+}
+
+// An image may have acknowledged a write before any manager saw it.
+TEST_F(WrongDiskTest, RightDisksAwaitTheThirdVoterAfterASecondRestart) {
+  ASSERT_NO_FATAL_FAILURE(start_right_disks_without_third_voter());
+  restart_nodes();
+  world.run_for(30s);
+  EXPECT_EQ(get_status().unavailable_group_count(), 1);
+}
+
+TEST_F(WrongDiskTest, ImagesOfTheWaitingRightDisksCountAsRolledBack) {
+  ASSERT_NO_FATAL_FAILURE(start_right_disks_without_third_voter());
+  const Images waiting_images = restart_nodes();
+  NodeHost& third_node = *cluster.get_nodes()[2];
+  third_node.start();
   ASSERT_EQ(wait_until_healthy(), std::nullopt);
-  const Images right_images = restart_nodes(old_images);
-  cluster.get_nodes()[2]->crash(CrashKind::kKill);
-  restart_nodes(right_images);
+  third_node.crash(CrashKind::kKill);
+  ASSERT_TRUE(write_chunk(0, 3));
+  volume.reset();
+  get_gateway(0).crash(CrashKind::kKill);
+  restart_nodes(waiting_images);
+  third_node.start();
+  world.run_for(30s);
+  EXPECT_EQ(get_status().unavailable_group_count(), 1);
+}
+
+class Version4WrongDiskTest : public WrongDiskTest {
+ protected:
+  Version4WrongDiskTest() { select_cluster_version(kRelease03Version); }
+};
+
+TEST_F(Version4WrongDiskTest, RightDisksServeAfterASecondRestart) {
+  ASSERT_NO_FATAL_FAILURE(start_right_disks_without_third_voter());
   restart_nodes();
   cluster.get_nodes()[2]->start();
   const bool is_served = verify_volume();
@@ -203,6 +243,13 @@ class SupersededDiskTest : public RestoreEvidenceFixture {
     get_node(index).start();
     world.run_for(10s);
   }
+  void restart_managers() {
+    for (const auto& manager : cluster.get_managers()) {
+      manager->crash(CrashKind::kKill);
+      manager->start();
+    }
+    world.run_for(10s);
+  }
   int count_superseded_members() {
     int member_count = 0;
     for (const proto::NodeRecord& record : list_records<proto::NodeRecord>("node")) {
@@ -288,14 +335,43 @@ TEST_F(SupersededDiskTest, TwoRestoresOfOneEmptyListEachYieldNoOlderData) {
 
 TEST_F(SupersededDiskTest, RightDisksServeAfterALeaderChangeBetweenTwoOldImages) {
   start_old_image_without_vote(0);
-  for (const auto& manager : cluster.get_managers()) {
-    manager->crash(CrashKind::kKill);
-    manager->start();
-  }
-  world.run_for(10s);
+  restart_managers();
+  start_old_image_without_vote(1);
+  ASSERT_FALSE(write_to_old_images());
+  EXPECT_TRUE(start_right_disks_and_read());
+}
+
+TEST_F(SupersededDiskTest, RightDisksServeIfTheSecondImageRegistersFirstWithTheNewLeader) {
+  start_old_image_without_vote(0);
+  set_reports_blocked(0, true);
+  restart_managers();
+  start_old_image_without_vote(1);
+  set_reports_blocked(0, false);
+  ASSERT_FALSE(write_to_old_images());
+  EXPECT_TRUE(start_right_disks_and_read());
+}
+
+// The catalog then equals the second backup of TwoRestoresOfOneEmptyListEachYieldNoOlderData.
+TEST_F(SupersededDiskTest, RightDisksServeIfTheFirstImageStopsBeforeALeaderChange) {
+  start_old_image_without_vote(0);
+  get_node(0).crash(CrashKind::kKill);
+  restart_managers();
   start_old_image_without_vote(1);
   ASSERT_FALSE(write_to_old_images());
   run_expected_failure([&] { EXPECT_TRUE(start_right_disks_and_read()); });
+}
+
+// The voter has its confirmation, so it does not ask again.
+TEST_F(SupersededDiskTest, RunningImageCompletesARestoredList) {
+  start_old_image_without_vote(0);
+  take_backup();
+  set_third_voter_partitioned(0, false);
+  ASSERT_TRUE(world.run_until([&] { return count_superseded_members() > 0; }, 20s));
+  set_third_voter_partitioned(0, true);
+  world.run_for(1s);
+  start_restore();
+  world.run_for(30s);
+  EXPECT_EQ(count_superseded_members(), 1);
 }
 
 }  // namespace
