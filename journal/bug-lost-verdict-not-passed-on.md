@@ -13,3 +13,4 @@ were filled from those. It undoes no write, and is not adopted for a doubtful on
 **Test.** `LostBlockTest.ReplacementOfADeadVoterAdoptsTheLoss`.
 
 **Cost and limits.** None. The verdict is in memory. If all voters restart before the dead member is deleted, they wait for it, as `status` says.
+Version 5 [stores it](bug-lost-verdict-forgotten.md).

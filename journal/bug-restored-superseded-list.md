@@ -56,3 +56,4 @@ A voter that stays on its disk could durably record each rolled-back peer that i
 ## Cost
 
 A rolled-back voter needs one more round of probes. If the leader changes between the starts of two old images, a group on both needs a salvage after the right disks return, as in 0.2.1.
+[A later fix](bug-right-disks-after-restarts.md) covers a first image that keeps running.

@@ -43,3 +43,4 @@ divergence of up to three entries. It finds no read of a dropped write in 222,26
 
 A member that has not diverged is rebuilt too. If it held the only reachable copy of an old index, the group needs a salvage. Both need an
 absence of over 32 takeovers during which the 48 terms for silent members have lapsed.
+[A later fix](bug-silent-holder-disowned.md) keeps the last term of a member whose data has no two other copies.

@@ -81,6 +81,7 @@
 #define WITNESS_CAN_VOTE 76
 #define ANSWER_REPORTS_RESERVED_TERM 77
 #define HEDGE_FLOOR_COVERS_RESERVED_TERM 78
+#define RELEASE_AWAITS_RESTART_CHECK 79
 
 #define HIGHER(left, right) ((left) > (right) -> (left) : (right))
 
@@ -589,6 +590,9 @@ end:
 #ifdef WITH_RESERVATION
   :: start_reserved_election()
   :: adopt_reserved_term()
+#ifdef RELEASING_MEMBER
+  :: toggle_reservation()
+#endif
   FOR_EACH_MEMBER(grant_reserved_vote)
   FOR_EACH_MEMBER(ask_promised_term)
 #endif

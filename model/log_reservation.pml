@@ -2,6 +2,7 @@
  * WITH_RESERVATION of log.pml, which needs WITH_SPARE. Each stored promise reserves the next term. A
  * voter campaigns, votes and confirms entries in that term without a sync of its promise or its log.
  * UNRESERVED_MEMBER has no reservation, as after an upgrade or several missed terms.
+ * RELEASING_MEMBER releases and renews its reservation at any time.
  */
 
 hidden byte unsynced_position, stored_term;
@@ -29,7 +30,8 @@ inline start_reserved_election() {
 inline grant_reserved_vote(candidate) {
   d_step {
     MAY_GRANT_VOTE(candidate) && IS_RESERVED(_pid, promised_term[candidate], candidate) &&
-    IS_RESERVED(candidate, promised_term[candidate], _pid) && candidate != UNRESERVED_MEMBER ->
+    IS_RESERVED(candidate, promised_term[candidate], _pid) &&
+    (HAS_RESERVATION(candidate) || HAS_TOGGLED(candidate)) ->
     printf("member=%d votes for candidate=%d from memory\n", _pid, candidate);
     promise_without_sync(promised_term[candidate]);
     vote_mask[candidate] = vote_mask[candidate] | BIT(_pid)
@@ -48,6 +50,20 @@ inline adopt_reserved_term() {
     fi
   }
 }
+
+#ifdef RELEASING_MEMBER
+/* The record has the promise too. The log stays unsynced, which only adds restarts. */
+inline toggle_reservation() {
+  d_step {
+    _pid == RELEASING_MEMBER &&
+    RULE(RELEASE_AWAITS_RESTART_CHECK, MAY_PARTICIPATE(_pid) && VOTE_FLOOR(_pid) == 0) ->
+    printf("member=%d toggles its reservation\n", _pid);
+    durable_term[_pid] = 0;
+    toggled_term = promised_term[_pid];
+    is_reservation_released = !is_reservation_released
+  }
+}
+#endif
 
 /* A higher term in an answer has the effect of adopt_reserved_term. */
 inline ask_promised_term(voter) {

@@ -62,10 +62,19 @@ byte restart_count;
 #ifndef UNRESERVED_MEMBER
 #define UNRESERVED_MEMBER NO_MEMBER
 #endif
-#ifdef WITH_RESERVATION
+#ifdef RELEASING_MEMBER
+bool is_reservation_released;
+byte toggled_term; /* The record of the last toggle has made this promise durable. */
+#define HAS_RESERVATION(member) ((member) != RELEASING_MEMBER || !is_reservation_released)
+#elif defined(WITH_RESERVATION)
 #define HAS_RESERVATION(member) ((member) != UNRESERVED_MEMBER)
 #else
 #define HAS_RESERVATION(member) false
+#endif
+#ifdef RELEASING_MEMBER
+#define HAS_TOGGLED(member) ((member) == RELEASING_MEMBER && toggled_term == promised_term[member])
+#else
+#define HAS_TOGGLED(member) false
 #endif
 #define STORED_TERM(member) \
   (durable_term[member] != 0 -> durable_term[member] : promised_term[member])
@@ -101,7 +110,7 @@ inline end_hedging(member) {
 /* A candidate that wins without its own vote leads before its promise is durable. */
 inline leave_promise_unsynced() {
   durable_term[_pid] =
-    (durable_term[_pid] == 0 && IS_HEDGED_TERM(promised_term[_pid]) &&
+    (durable_term[_pid] == 0 && IS_HEDGED_TERM(promised_term[_pid]) && !HAS_TOGGLED(_pid) &&
      HAS_QUORUM(vote_mask[_pid] & ~BIT(_pid), VERSION(durable_position[_pid])) ->
      promised_term[_pid] - 1 : durable_term[_pid])
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/interval_set.h"
 #include "group/block_version.h"
@@ -64,6 +65,15 @@ struct ReplicaLabel {
   STEADYDISK_FIELDS_SINCE(kSmallStripeVersion, layout, wrapped_key)
 };
 
+// Lost versions that one entry has written to consecutive blocks.
+struct LostVersionRun {
+  BlockRange blocks;
+  LogIndex index = 0;
+
+  STEADYDISK_FIELDS(blocks, index)
+  bool operator==(const LostVersionRun&) const = default;
+};
+
 // A member's own durable state, which is not replicated.
 struct ReplicaMetadata {
   // The member has refused, or will refuse, every entry of a primary with a lower term.
@@ -84,10 +94,12 @@ struct ReplicaMetadata {
   bool has_unverified_history = false;
   // The voter may use a promise up to this term before that is durable.
   Term reserved_term = 0;
+  std::vector<LostVersionRun> lost_versions;  // The first of UnrepairedBlocks' lost versions.
 
   STEADYDISK_FIELDS(promised_term, gaps, fill, restart, base_cursor, label, unrepaired_blocks)
   STEADYDISK_FIELDS_SINCE(2, is_spare, hedged_position)
   STEADYDISK_FIELDS_SINCE(4, has_unverified_history, reserved_term)
+  STEADYDISK_FIELDS_SINCE(5, lost_versions)
 };
 
 }  // namespace steadydisk

@@ -429,12 +429,15 @@ void ManagerSession::run_checks() {
   check_timer_.start(kCheckInterval, [this] { run_checks(); });
   parts_.context.store.probe_device();
   parts_.peer_monitor.update_monitored_peers();
+  const proto::LinkReport links = parts_.peer_monitor.make_report();
+  parts_.replicas.set_unreachable_nodes(
+      {links.unreachable_node_ids().begin(), links.unreachable_node_ids().end()});
   // The manager's last reports of the members are those of this process only if it has registered.
   if (has_compared_record_ && failure_.empty() &&
       link_.get_last_leader_time() <= parts_.context.get_time() - kCheckInterval / 2) {
     proto::RelayedHeartbeat heartbeat;
     heartbeat.set_node_id(parts_.identity.node_id);
-    *heartbeat.mutable_links() = parts_.peer_monitor.make_report();
+    *heartbeat.mutable_links() = links;
     parts_.announcer.relay_heartbeat(heartbeat);
   }
 }

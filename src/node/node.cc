@@ -53,6 +53,7 @@ struct Node::Services {
                 .options = {node.options_.log_cache_bytes, node.options_.wait_for_all_copies},
                 .on_status_change = [](MemberId) {},
                 .get_rack = [this](NodeId id) { return identity.get_peer_rack(id); },
+                .has_rack_label = !node.options_.rack.empty(),
                 .node_id = identity.node_id},
         replicas(context),
         scrubber(context, replicas, node.options_.scrub_interval),

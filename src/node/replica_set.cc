@@ -96,6 +96,16 @@ bool ReplicaSet::has_rolled_back_voter() const {
   });
 }
 
+void ReplicaSet::set_unreachable_nodes(std::vector<NodeId> node_ids) {
+  if (node_ids == context_.unreachable_node_ids) {
+    return;
+  }
+  context_.unreachable_node_ids = std::move(node_ids);
+  for (auto& [member_id, replica] : replicas_) {
+    replica.handle_link_change();
+  }
+}
+
 void ReplicaSet::compare_with_record(StoreMark recorded_mark,
                                      absl::FunctionRef<bool(MemberId)> is_exempt) {
   for (auto& [member_id, replica] : replicas_) {

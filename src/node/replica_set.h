@@ -36,6 +36,8 @@ class ReplicaSet {
   // Omits the voters for which `is_exempt`. They continue as in a restart without a manager.
   void compare_with_record(StoreMark recorded_mark, absl::FunctionRef<bool(MemberId)> is_exempt);
   bool has_rolled_back_voter() const;
+  // `node_ids` is ascending.
+  void set_unreachable_nodes(std::vector<NodeId> node_ids);
   // The nodes of all voters of the members' groups.
   std::set<NodeId> list_voter_nodes() const;
   // Every member falls silent, and clients are refused.

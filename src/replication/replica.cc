@@ -589,9 +589,7 @@ LogPosition Replica::get_vote_floor() const {
 }
 
 void Replica::update_roles() {
-  if (context_.node.runtime.versions.get_cluster_version() > kPreviousVersion) {
-    context_.promises.enable_reservation();
-  }
+  update_reservation();
   if (restart_check_) {
     update_restart_check();
   }
@@ -633,6 +631,25 @@ void Replica::check_invariants() const {
                    candidate_ != nullptr, may_participate(), last_term, term);
   STEADYDISK_CHECK(context_.get_metadata().restart.has_value() == (restart_check_ != nullptr),
                    "has_restart_check={}", restart_check_ != nullptr);
+}
+
+// Without the spare and another voter, a reservation shortens no takeover. It would only make this
+// member wait for one of them after a restart.
+void Replica::update_reservation() {
+  if (context_.node.runtime.versions.get_cluster_version() <= kPreviousVersion) {
+    return;
+  }
+  const std::vector<NodeId>& node_ids = context_.node.unreachable_node_ids;
+  const auto is_unreachable = [&](const Member& member) {
+    return std::ranges::binary_search(node_ids, member.node_id);
+  };
+  const Membership& membership = context_.log.get_head().membership;
+  if (!node_ids.empty() && !restart_check_ && is_unreachable(membership.get_active_spare()) &&
+      std::ranges::any_of(membership.list_all_voters(), is_unreachable)) {
+    context_.promises.release_reservation();
+  } else {
+    context_.promises.enable_reservation();
+  }
 }
 
 void Replica::update_restart_check() {

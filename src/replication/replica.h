@@ -68,6 +68,8 @@ class Replica {
   void record_former_disk();
   void confirm_rollback_record();
   void record_lost_member(MemberId member_id);
+  // Call when NodeContext::unreachable_node_ids has changed.
+  void handle_link_change() { update_reservation(); }
   void set_origin(OriginLocation origin);
   // Suspends filling for `delay`, because the member that this one replaces may return. It replaces
   // an earlier delay.
@@ -134,6 +136,7 @@ class Replica {
 
   // Runs after every event, when no role is on the call stack.
   void update_roles();
+  void update_reservation();
   void update_restart_check();
   void update_gap_filler();
   void update_base_copier();

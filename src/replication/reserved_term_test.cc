@@ -125,6 +125,27 @@ TEST_P(ForgottenPromiseTest, MemberReportsTheAnsweredTermBeforeItPromisesThat) {
   EXPECT_EQ(reported_term, forgotten_term);
 }
 
+TEST_P(ForgottenPromiseTest, UnsyncedReleaseLeavesTheReservation) {
+  ASSERT_NO_FATAL_FAILURE(secure_write_in_next_term(GetParam()));
+  isolated_ids = {witness_id, 5};
+  get_member(GetParam()).set_unreachable_nodes({witness_id, 5});
+  restart_without_pending_writes(GetParam());
+  EXPECT_FALSE(commit_operation(1, Barrier{}));
+  expect_write_to_survive();
+}
+
+TEST_P(ForgottenPromiseTest, RestartCheckKeepsTheReservation) {
+  ASSERT_NO_FATAL_FAILURE(secure_write_in_next_term(GetParam()));
+  restart_without_pending_writes(GetParam());
+  isolated_ids = {witness_id, 5};
+  get_member(GetParam()).set_unreachable_nodes({witness_id, 5});
+  world.run_for(1s);
+  restart_without_pending_writes(GetParam());
+  EXPECT_FALSE(commit_operation(1, Barrier{}));
+  EXPECT_FALSE(elect_primary(1));
+  expect_write_to_survive();
+}
+
 INSTANTIATE_TEST_SUITE_P(Members, ForgottenPromiseTest, testing::Values(2, 3));
 
 TEST_F(ReservedTermTest, RestartOfABackupDeposesNoPrimary) {
@@ -133,6 +154,31 @@ TEST_F(ReservedTermTest, RestartOfABackupDeposesNoPrimary) {
   isolated_ids = {2};
   EXPECT_TRUE(write_block(1, 0, 2));
   EXPECT_EQ(get_status(3).term, first_term);
+}
+
+TEST_F(ReservedTermTest, VoterThatHasReleasedItsReservationRestartsBesideThePrimaryAlone) {
+  isolated_ids = {2, 5};
+  get_member(3).set_unreachable_nodes({2, 5});
+  world.run_for(10ms);
+  restart_without_pending_writes(3);
+  EXPECT_TRUE(write_block(1, 0, 2));
+}
+
+TEST_F(ReservedTermTest, ReleasedReservationIsNotUsed) {
+  get_member(3).set_unreachable_nodes({1, 5});
+  world.run_for(10ms);
+  isolated_ids = {1};
+  get_member(3).get_disk().set_hanging(true);
+  send_operation(2, Barrier{}, first_term);
+  world.run_for(100ms);
+  EXPECT_FALSE(get_status(2).is_primary);
+}
+
+TEST_F(ReservedTermTest, ReservationReturnsWithTheSpare) {
+  get_member(3).set_unreachable_nodes({1, 5});
+  get_member(3).set_unreachable_nodes({1});
+  world.run_for(10ms);
+  secure_write_in_next_term(3);
 }
 
 TEST_F(ReservedTermTest, VoterThatHasMissedItsReservedTermsWaitsForItsDevice) {

@@ -80,6 +80,10 @@ class TestMember final : public Transport {
     process_.get_runtime().versions.raise_cluster_version(version);
   }
   NodeContext& get_context() { return *context_; }
+  void set_unreachable_nodes(std::vector<NodeId> node_ids) {
+    context_->unreachable_node_ids = std::move(node_ids);
+    replica_->handle_link_change();
+  }
   void report_loss(MemberId member_id) { replica_->record_lost_member(member_id); }
 
   void deliver_message(ChannelId channel, Message message) {

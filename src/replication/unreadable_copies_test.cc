@@ -387,5 +387,21 @@ TEST_F(LegacyTailTest, TwoDamagedPositionsWithoutEntriesDoNotStallTheGroup) {
   EXPECT_FALSE(blocks_version_4(2));
 }
 
+using LostDoubtfulWriteTest = UnreadableCopiesTest;
+
+TEST_F(LostDoubtfulWriteTest, ReplacementOfADeadVoterAdoptsTheLoss) {
+  commit_write_and_lose_power();
+  corrupt_write(1, 2);
+  corrupt_write(2, 2);
+  restart_members({1, 2, 3});
+  ASSERT_EQ(elect_any_primary({1}), 1);
+  ASSERT_EQ(get_reason(read_block(1, 0)), Reason::kCorrupt);
+  get_member(3).lose_power();
+  ASSERT_TRUE(commit_operation(1, make_membership_replacing_member_3()));
+  world.run_for(20s);
+  ASSERT_TRUE(has_data(4, 1, 1));
+  run_expected_failure([&] { EXPECT_EQ(get_reason(read_block(4, 0)), Reason::kCorrupt); });
+}
+
 }  // namespace
 }  // namespace steadydisk

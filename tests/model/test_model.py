@@ -60,6 +60,7 @@ CONFIGURATIONS = {
     "reservation_upgrade": (
         f"{RESERVATION} MAX_TERM=2 MAX_INDEX=1 HEDGED_TERM=2 UNRESERVED_MEMBER=1"
     ),
+    "reservation_release": f"{RESERVATION} MAX_TERM=2 MAX_INDEX=1 HEDGED_TERM=2 RELEASING_MEMBER=1",
     "old_spare": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_OLD_SPARE",
     "spare_damaged_tail": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_DAMAGED_TAIL",
 }
@@ -184,6 +185,7 @@ RULE_CONFIGURATIONS = {
     "WITNESS_CAN_VOTE": "reservation",
     "ANSWER_REPORTS_RESERVED_TERM": "reservation_old_disk",
     "HEDGE_FLOOR_COVERS_RESERVED_TERM": "reservation_three_terms",
+    "RELEASE_AWAITS_RESTART_CHECK": "reservation_release",
     "SKIP_AWAITS_COMMIT": "gaps",
     "SKIP_APPLIES_DURABLE_ENTRIES": "gaps",
     "READ_CHECKS_GAPS": "gaps",

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <string_view>
+#include <vector>
 
 #include "base/histogram.h"
 #include "io/runtime.h"
@@ -83,9 +84,11 @@ struct NodeContext {
   Callback<MemberId> on_status_change;
   // A node with an empty label shares a rack with no other.
   std::function<std::string_view(NodeId)> get_rack = [](NodeId) { return std::string_view(); };
+  bool has_rack_label = false;  // In the node's configuration.
 
   NodeId node_id = 0;
   bool may_have_former_disk = false;  // See proto::NodeRegistered::has_former_disk.
+  std::vector<NodeId> unreachable_node_ids;  // Ascending. See Replica::handle_link_change().
   size_t log_cache_used_bytes = 0;
   size_t queued_fetch_count = 0;
   size_t spare_log_bytes = 0;

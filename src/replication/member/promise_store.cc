@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/rare_path.h"
+
 namespace steadydisk {
 namespace {
 
@@ -19,28 +21,37 @@ PromiseStore::PromiseStore(BlockStore& store, StoredReplica& stored, Callback<> 
 
 void PromiseStore::promise_term(Term term) {
   if (term > get_promised_term()) {
-    store_promise(term);
+    store_promise(term, std::max(stored_.get_metadata().reserved_term,
+                                 is_reservation_enabled_ ? term + kReservedTermCount : 0));
   }
 }
 
 void PromiseStore::enable_reservation() {
   if (!std::exchange(is_reservation_enabled_, true) && get_promised_term() != 0 &&
       get_reserved_term() < get_promised_term() + kReservedTermCount) {
-    store_promise(get_promised_term());
+    store_promise(get_promised_term(), get_promised_term() + kReservedTermCount);
   }
 }
 
-void PromiseStore::store_promise(Term term) {
+// The record that ends the reservation also has the promise, so no crash keeps only the former.
+void PromiseStore::release_reservation() {
+  is_reservation_enabled_ = false;
+  if (stored_.get_metadata().reserved_term != 0) {
+    count_rare_path<"replication.reservation_released">();
+    ++release_count_;
+    durable_reserved_term_ = 0;
+    store_promise(get_promised_term(), /*reserved_term=*/0);
+  }
+}
+
+void PromiseStore::store_promise(Term term, Term reserved_term) {
   ReplicaMetadata metadata = stored_.get_metadata();
   metadata.promised_term = term;
-  if (is_reservation_enabled_) {
-    metadata.reserved_term = std::max(metadata.reserved_term, term + kReservedTermCount);
-  }
-  const Term reserved_term = metadata.reserved_term;
+  metadata.reserved_term = reserved_term;
   stored_.set_metadata(std::move(metadata));
-  store_.sync(lifetime_.bind([this, term, reserved_term] {
+  store_.sync(lifetime_.bind([this, term, reserved_term, release_count = release_count_] {
     durable_term_ = term;
-    durable_reserved_term_ = reserved_term;
+    durable_reserved_term_ = release_count == release_count_ ? reserved_term : 0;
     on_durable_();
   }));
 }

@@ -26,9 +26,12 @@ class PromiseStore {
   void promise_term(Term term);
   // From now on, each promise reserves the terms after it. It needs cluster version 4.
   void enable_reservation();
+  // A restart then needs no witness. Call it only outside a restart check, which may still depend on
+  // the stored reservation.
+  void release_reservation();
 
  private:
-  void store_promise(Term term);
+  void store_promise(Term term, Term reserved_term);
 
   BlockStore& store_;
   StoredReplica& stored_;
@@ -36,6 +39,7 @@ class PromiseStore {
   Term durable_term_;
   Term durable_reserved_term_;
   bool is_reservation_enabled_ = false;
+  uint32_t release_count_ = 0;
   Lifetime lifetime_;
 };
 

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxIntervalCount = 64;
 // Further versions stay pending, which is safe.
 constexpr size_t kMaxLostVersionCount = 65536;
+// Bounds the metadata record. Further versions are pending after a restart.
+constexpr size_t kMaxSavedRunCount = 64;
 constexpr size_t kMaxReportedBlockCount = 4;
 
 // Merges the two closest intervals if there are too many.
@@ -35,6 +37,15 @@ Interval get_interval(const BlockVersion& version) {
 }
 
 }  // namespace
+
+UnrepairedBlocks::UnrepairedBlocks(StoredReplica& stored)
+    : stored_(stored), all_blocks_(get_blocks()) {
+  for (const LostVersionRun& run : stored.get_metadata().lost_versions) {
+    for (BlockNumber block = run.blocks.first; block < run.blocks.get_end(); ++block) {
+      lost_versions_[{block, run.index}] = pass_number_;
+    }
+  }
+}
 
 UnrepairedBlocks::Pin UnrepairedBlocks::add_versions(std::span<const BlockVersion> versions) {
   IntervalSet blocks = get_blocks();
@@ -125,6 +136,23 @@ void UnrepairedBlocks::finish_pass(std::vector<MemberId> awaited_member_ids) {
     insert_bounded(found_blocks_, interval);
   }
   save_blocks(std::exchange(found_blocks_, {}));
+}
+
+void UnrepairedBlocks::save_lost_versions() {
+  std::vector<LostVersionRun> runs;
+  for (const auto& [version, pass_number] : lost_versions_) {
+    if (!runs.empty() && runs.back().index == version.index &&
+        runs.back().blocks.get_end() == version.block) {
+      ++runs.back().blocks.count;
+    } else if (runs.size() < kMaxSavedRunCount) {
+      runs.push_back({{version.block, 1}, version.index});
+    }
+  }
+  if (runs != stored_.get_metadata().lost_versions) {
+    ReplicaMetadata metadata = stored_.get_metadata();
+    metadata.lost_versions = std::move(runs);
+    stored_.set_metadata(std::move(metadata));
+  }
 }
 
 void UnrepairedBlocks::save_blocks(IntervalSet blocks) {

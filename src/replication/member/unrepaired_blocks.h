@@ -28,7 +28,7 @@ class UnrepairedBlocks {
   // While one exists, no pass removes the blocks that have been added.
   using Pin = std::shared_ptr<void>;
 
-  explicit UnrepairedBlocks(StoredReplica& stored) : stored_(stored), all_blocks_(get_blocks()) {}
+  explicit UnrepairedBlocks(StoredReplica& stored);
 
   const IntervalSet& get_blocks() const { return stored_.get_metadata().unrepaired_blocks; }
   // Add a version before storing it, so that no crash leaves it unlisted, and keep the result until
@@ -50,6 +50,8 @@ class UnrepairedBlocks {
   // A version stays lost until a pass no longer finds it.
   void record_unrepaired_version(const BlockVersion& version, bool is_lost_now, bool is_doubtful);
   void finish_pass(std::vector<MemberId> awaited_member_ids);
+  // Call after a pass, from cluster version 5. A member whose answer was needed may never return.
+  void save_lost_versions();
 
  private:
   void save_blocks(IntervalSet blocks);

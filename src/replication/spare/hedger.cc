@@ -19,6 +19,10 @@ bool is_in_all_voter_lists(const Membership& membership, MemberId member_id) {
 // With voters in fewer than three racks, a commit can be confined to one rack too.
 bool may_pair_with_spare(const MemberContext& context, const Member& voter, const Member& spare) {
   const auto& get_rack = context.node.get_rack;
+  // Below cluster version 4, neither the store nor a manager of 0.2.1 supplies the racks.
+  if (context.node.has_rack_label && get_rack(context.self.node_id).empty()) {
+    return false;
+  }
   if (get_rack(voter.node_id).empty() || get_rack(voter.node_id) != get_rack(spare.node_id)) {
     return true;
   }

@@ -337,6 +337,9 @@ void RepairRetrier::finish_pass() {
     }
   }
   context_.unrepaired.finish_pass(std::move(awaited_member_ids));
+  if (context_.node.runtime.versions.get_cluster_version() > kRelease03Version) {
+    context_.unrepaired.save_lost_versions();
+  }
   // Passes over many lost versions take at most half of the time.
   timer_.start(std::max(pass_delay_, context_.node.get_time() - start_time_),
                [this] { start_pass(); });

@@ -158,6 +158,20 @@ TEST_F(LostBlockTest, ReplacementOfADeadVoterAdoptsTheLoss) {
   expect_only_block_fails(*volume);
 }
 
+TEST_F(LostBlockTest, LossOutlastsARestartOfAllVotersButADeadOne) {
+  declare_disk_lost();
+  expect_only_block_fails(*volume);
+  const std::vector<NodeHost*> voters = list_voters();
+  for (NodeHost* node : voters) {
+    node->crash(CrashKind::kPowerLoss);
+  }
+  voters[1]->start();
+  voters[2]->start();
+  world.run_for(30s);
+  EXPECT_THAT(get_causes(), HasSubstr("have no intact copy"));
+  expect_only_block_fails(*volume);
+}
+
 TEST_F(LostBlockTest, CloneWaitsForTheSilentCopyAndThenInheritsTheLoss) {
   ASSERT_TRUE(
       execute_request("create_volumes { names: 'c' origin { volume: 'v' snapshot: 's' } }"));

@@ -4,7 +4,6 @@
 #include "base/check.h"
 #include "sim/cluster/simulation_log.h"
 #include "sim/cluster/status_checker.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -241,7 +240,7 @@ class UnfinalizedRackTest : public RelabeledSpareTest {
 TEST_F(UnfinalizedRackTest, AcknowledgementNeedsTwoRacksAfterARestartWithoutAManager) {
   ASSERT_NO_FATAL_FAILURE(restart_voters_without_manager());
   hang_devices_outside(spare_rack_);
-  run_expected_failure([&] { EXPECT_FALSE(write_block(100ms)); });
+  EXPECT_FALSE(write_block(100ms));
 }
 
 }  // namespace

@@ -353,6 +353,25 @@ TEST_P(MissingHoldersTest, StatusNamesBothAndEitherEndsTheWait) {
 
 INSTANTIATE_TEST_SUITE_P(Holders, MissingHoldersTest, testing::Bool());
 
+// The parameter is the index of the voter that restarts.
+class SilentSpareTest : public SpareScenarioTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SilentSpareTest, VoterRestartsBesideThePrimaryAlone) {
+  NodeHost& restarted_node = *voters[GetParam()];
+  for (const auto& node : cluster.get_nodes()) {
+    if (node.get() != voters[0] && node.get() != &restarted_node) {
+      power_off(*node);
+    }
+  }
+  world.run_for(6s);
+  power_off(restarted_node);
+  restarted_node.start();
+  ASSERT_TRUE(write_chunk(0, 3));
+  EXPECT_TRUE(verify_volume());
+}
+
+INSTANTIATE_TEST_SUITE_P(Voters, SilentSpareTest, testing::Values(1, 2));
+
 TEST_F(SpareScenarioTest, NextAttachmentAndSnapshotContainASecuredWrite) {
   ASSERT_TRUE(secure_write(*voters[0]));
   std::ranges::for_each(voters, [&](NodeHost* voter) { power_off(*voter); });
