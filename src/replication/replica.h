@@ -63,10 +63,13 @@ class Replica {
   // A node has too many members for the cache, and a message touches most of one's state.
   void prefetch_state() const;
 
-  // Call once after a restart, with the manager's record of the store.
+  // Call one of these after a restart, with the manager's record of the store.
   void compare_with_record(StoreMark recorded_mark);
+  void record_former_disk();
   void confirm_rollback_record();
   void record_lost_member(MemberId member_id);
+  // Call when NodeContext::unreachable_node_ids has changed.
+  void handle_link_change() { update_reservation(); }
   void set_origin(OriginLocation origin);
   // Suspends filling for `delay`, because the member that this one replaces may return. It replaces
   // an earlier delay.
@@ -109,7 +112,7 @@ class Replica {
   void handle_message(ChannelId channel, PartialEntry&& partial);
   void handle_message(ChannelId channel, SpareOffer&& offer);
 
-  // Lets a restart check query a member that its own log does not name.
+  // Also lets a restart check query a member that its own log does not name.
   void record_contact(const Member& member);
   void learn_peer_history(const Member& peer, std::span<const LogPosition> term_starts,
                           LogIndex applied_index);
@@ -133,6 +136,7 @@ class Replica {
 
   // Runs after every event, when no role is on the call stack.
   void update_roles();
+  void update_reservation();
   void update_restart_check();
   void update_gap_filler();
   void update_base_copier();
