@@ -17,6 +17,8 @@ inline constexpr Duration kWorkerHeartbeatInterval = 1s;
 // Each worker runs up to this many queries besides its jobs, so none waits for a transfer.
 inline constexpr size_t kQuerySlotCount = 4;
 inline constexpr int kMaxWarningCount = 10;  // Of an attempt, and of a batch.
+// Of the lineages that a prune's attempt finds, and that the catalog lacks.
+inline constexpr int kMaxReportedLineageCount = 1000;
 
 // A lineage's name starts with a hash of its volume's name. So one listing finds a volume's
 // backups, and the first two digits split a repository into even shards.
@@ -44,6 +46,13 @@ inline bool is_sharded(const proto::BackupSelection& selection) {
 // A lost manifest has no snapshot name, so only such a selection is known to include it.
 inline bool selects_whole_lineages(const proto::BackupSelection& selection) {
   return selection.snapshot().empty() && selection.id().empty();
+}
+
+// The job number of the oldest object that a LineageRecord or a LineageState expects, or zero.
+uint64_t get_oldest_expected_job(const auto& lineage) {
+  return lineage.prune_job_number() != 0 || lineage.backup_job_numbers().empty()
+             ? lineage.prune_job_number()
+             : lineage.backup_job_numbers(0);
 }
 
 // Such as "backup".

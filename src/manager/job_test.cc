@@ -6,6 +6,7 @@
 #include "manager/jobs/lineage_tracking.h"
 #include "manager/manager_fixture.h"
 #include "manager/worker_fake.h"
+#include "worker/retention.h"
 
 namespace steadydisk {
 namespace {
@@ -470,6 +471,52 @@ TEST_F(JobTest, RemovalExpectsTheBackupsThatItsSelectionHasListed) {
   result.mutable_page()->add_backups()->set_id(lineage + "/1");
   worker_.finish_attempt(selection.attempt_id(), result);
   EXPECT_THAT(get_state(wait_for_assignment()).backup_job_numbers(), ElementsAre(1, number));
+}
+
+TEST_F(JobTest, PruneKeepsALaterBackupAfterTheOffsetHasRisen) {
+  const uint64_t older_number = complete_backup("a");
+  worker_.supports_prune_stages = false;
+  world_.run_for(2s);
+  start_prune("selections { volume: 'v0' } keep_count: 0");
+  const uint64_t newer_number = complete_backup("b");
+  worker_.supports_prune_stages = true;
+  for (const int bit : {50, 51}) {
+    const auto [attempt_id, job] = wait_for_attempt();
+    proto::JobResult result = make_failed_result(ErrorCode::kFenced);
+    (*result.mutable_highest_job_numbers())[job.volumes(0).lineage()] = uint64_t{1} << bit;
+    worker_.finish_attempt(attempt_id, result);
+  }
+  const proto::LineageState state = get_state(wait_for_assignment());
+  repository::BackupListing listing;
+  for (const uint64_t number : {older_number, newer_number, uint64_t{1} << 50}) {
+    listing.backups.push_back({.id = {"lineage", number}});
+  }
+  listing = worker::omit_newer_backups(listing, state);
+  ASSERT_THAT(listing.backups, SizeIs(2));
+  EXPECT_EQ(listing.backups[0].id.number, older_number);
+  EXPECT_EQ(listing.backups[1].id.number, uint64_t{1} << 50);
+}
+
+TEST_F(JobTest, PruneLearnsOfTheFailedAndCancelledAttemptsOfAManualGroupBackup) {
+  ASSERT_EQ(get_failure("set_consistency_group { names: 'v0' names: 'v1' consistency_group: 'g' }"),
+            "");
+  ASSERT_EQ(get_failure("create_snapshots { snapshot: 'c' }"), "");
+  const uint64_t batch_id = start_backups("consistency_group: 'g' snapshots { snapshot: 'c' }");
+  const uint64_t failed_id = wait_for_attempt().first;
+  worker_.finish_attempt(failed_id, make_failed_result(ErrorCode::kUnavailable));
+  const uint64_t cancelled_id = wait_for_attempt().first;
+  ASSERT_EQ(get_failure(fmt::format("cancel_jobs {{ batch_id: {} }}", batch_id)), "");
+  world_.run_for(2s);
+  start_prune("selections { volume: 'v0' }");
+  const proto::JobAssignment prune = wait_for_assignment();
+  EXPECT_THAT(get_state(prune).failed_job_numbers(), ElementsAre(failed_id, cancelled_id));
+
+  proto::JobResult result;
+  (*result.mutable_pruned_lineages())[prune.job().volumes(0).lineage()]
+      .add_remaining_failed_job_numbers(failed_id);
+  worker_.finish_attempt(prune.attempt_id(), result);
+  start_prune("selections { volume: 'v0' }");
+  EXPECT_THAT(get_state(wait_for_assignment()).failed_job_numbers(), ElementsAre(failed_id));
 }
 
 TEST_F(JobTest, TruncatedSelectionIsContinued) {

@@ -27,10 +27,27 @@ bool rename_to_new_path(const std::string& source, const std::string& destinatio
 }  // namespace
 
 Result<PartialFile> PartialFile::open_file(const std::string& path, bool keeps_contents) {
+  return open_with_suffix(path, "", keeps_contents);
+}
+
+Result<PartialFile> PartialFile::open_shared_file(const std::string& path) {
+  constexpr int kMaxWriterCount = 64;
+  for (int index = 0;; ++index) {
+    Result<PartialFile> file = open_with_suffix(path, index == 0 ? "" : fmt::format("-{}", index),
+                                                /*keeps_contents=*/false);
+    if (file || file.error().code != ErrorCode::kFailedPrecondition ||
+        index + 1 == kMaxWriterCount) {
+      return file;
+    }
+  }
+}
+
+Result<PartialFile> PartialFile::open_with_suffix(const std::string& path,
+                                                  const std::string& suffix, bool keeps_contents) {
   if (access(path.c_str(), F_OK) == 0) {
     return make_system_error(EEXIST, "create", path + ", which already exists");
   }
-  PartialFile file(path);
+  PartialFile file(path, suffix);
   Result<> result = file.lock_partial_path();
   // After a crash in publish_file(), it is a second name of a finished file.
   if (struct stat status{}; result && fstat(file.descriptor_.get(), &status) == 0 &&

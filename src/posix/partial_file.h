@@ -14,6 +14,9 @@ class PartialFile {
   // reads of that come from the device: a failed sync leaves pages in the cache that the device
   // lacks.
   static Result<PartialFile> open_file(const std::string& path, bool keeps_contents = true);
+  // Discards earlier contents. Concurrent writers of `path` get PATH.partial-1 and so on, so that a
+  // paused one blocks no other. The first publication wins.
+  static Result<PartialFile> open_shared_file(const std::string& path);
 
   const FileDescriptor& get_descriptor() const { return descriptor_; }
   const std::string& get_partial_path() const { return partial_path_; }
@@ -24,8 +27,11 @@ class PartialFile {
   void remove_partial_path() const;
 
  private:
-  explicit PartialFile(const std::string& path) : path_(path), partial_path_(path + ".partial") {}
+  PartialFile(const std::string& path, const std::string& suffix)
+      : path_(path), partial_path_(path + ".partial" + suffix) {}
 
+  static Result<PartialFile> open_with_suffix(const std::string& path, const std::string& suffix,
+                                              bool keeps_contents);
   Result<> lock_partial_path();
   bool owns_partial_path() const;
 

@@ -85,6 +85,21 @@ Result<> confirm_group_commit(ObjectStore& store, const GroupCommit& commit) {
                           0);
 }
 
+Result<> add_missing_confirmation(ObjectStore& store, const std::string& commit_id,
+                                  const JobId& member, bool has_succeeded) {
+  const Result<bool> is_confirmed = has_object(store, std::string(kConfirmationPrefix) + commit_id);
+  if (!is_confirmed || *is_confirmed) {
+    return is_confirmed.map([](bool) {});
+  }
+  const Result<GroupCommit> commit = read_group_commit(store, commit_id);
+  if (!commit && commit.error().code == ErrorCode::kUnavailable) {
+    return tl::unexpected(commit.error());
+  }
+  return commit || has_succeeded
+             ? confirm_group_commit(store, commit.value_or(GroupCommit{commit_id, {member}}))
+             : Result<>();
+}
+
 Result<bool> is_confirmed_commit_lost(ObjectStore& store, const std::string& commit_id) {
   const std::string key = format_group_commit_key(commit_id);
   const Result<bool> is_confirmed = has_object(store, std::string(kConfirmationPrefix) + commit_id);

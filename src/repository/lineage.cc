@@ -196,6 +196,32 @@ IntervalSet Lineage::find_missing_jobs(const ExpectedJobs& expected) const {
   return missing;
 }
 
+Result<std::vector<uint64_t>> Lineage::find_unlisted_backups(
+    std::span<const uint64_t> job_numbers) const {
+  std::vector<uint64_t> unlisted_numbers;
+  for (const uint64_t number : job_numbers) {
+    const std::string key = format_object_key({{name_, number}});
+    const Result<bool> is_unlisted =
+        pruned_jobs_.contains(number) || objects_.contains(key) ? false : has_object(*store_, key);
+    if (!is_unlisted) {
+      return tl::unexpected(is_unlisted.error());
+    }
+    if (*is_unlisted) {
+      unlisted_numbers.push_back(number);
+    }
+  }
+  return unlisted_numbers;
+}
+
+Result<> Lineage::check_backups_listed(std::span<const uint64_t> job_numbers) const {
+  return find_unlisted_backups(job_numbers).and_then([&](const std::vector<uint64_t>& numbers) {
+    return numbers.empty()
+               ? Result<>()
+               : make_error(ErrorCode::kUnavailable, "a listing has omitted {}, which exists",
+                            format_object_key({{name_, numbers.front()}}));
+  });
+}
+
 Result<> Lineage::confirm_pruned(ObjectStore& store, const JobId& id) {
   const Result<Lineage> lineage = load_lineage(store, id.lineage);
   if (!lineage) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,8 @@ struct LineageObject {
 struct ExpectedJobs {
   std::vector<uint64_t> backup_numbers;
   uint64_t prune_number = 0;  // Zero for none. A later prune's tombstone may replace its own.
+  // These count only if a read finds their manifest.
+  std::vector<uint64_t> possible_backup_numbers;
 };
 
 // Storage with checksums reports a corrupt object as an outage. For a job whose object gives
@@ -38,6 +41,9 @@ using UnreadablePredicate = std::function<bool(const JobId&)>;
 // A listing can omit objects, so a backup is gone only if a tombstone says so.
 class Lineage {
  public:
+  // Of an empty listing.
+  Lineage(ObjectStore& store, std::string name) : store_(&store), name_(std::move(name)) {}
+
   static Result<Lineage> load_lineage(ObjectStore& store, const std::string& name,
                                       const UnreadablePredicate& may_be_unreadable = {});
   // Fails with kFenced if a job that is newer than `job` has written an object.
@@ -69,6 +75,10 @@ class Lineage {
   // The jobs that are neither listed nor pruned, among `expected` and the backups that a listed
   // tombstone has kept.
   IntervalSet find_missing_jobs(const ExpectedJobs& expected) const;
+  // Those of `job_numbers` that are neither listed nor pruned, and whose manifest a read finds.
+  Result<std::vector<uint64_t>> find_unlisted_backups(std::span<const uint64_t> job_numbers) const;
+  // Fails with kUnavailable if there is such a backup.
+  Result<> check_backups_listed(std::span<const uint64_t> job_numbers) const;
   // Loads the lineage again, for a backup that a listing or a read has not found. Succeeds if it
   // has been pruned. Fails with kUnavailable if its manifest exists, and otherwise with
   // kCorruption.
@@ -92,8 +102,6 @@ class Lineage {
   const std::string& get_name() const { return name_; }
 
  private:
-  Lineage(ObjectStore& store, std::string name) : store_(&store), name_(std::move(name)) {}
-
   static std::vector<Lineage> group_objects(ObjectStore& store,
                                             const std::vector<ObjectInfo>& objects);
   static Result<Lineage> load_for_job(ObjectStore& store, const JobId& job, uint64_t max_number);

@@ -20,6 +20,53 @@ void insert_packs(const Manifest& manifest, PackSet& packs) {
   }
 }
 
+Result<> delete_versions(ObjectStore& store, const LineageObject& object, PruneSummary& summary) {
+  for (const ObjectInfo& version : object.versions) {
+    Result<> result = store.delete_object(version.id);
+    if (result) {
+      ++summary.deleted_object_count;
+      summary.deleted_bytes += version.size_bytes;
+    } else if (result.error().code != ErrorCode::kPermissionDenied) {
+      return result;
+    } else if (summary.refused_object_count++ == 0) {
+      summary.first_refusal = result.error().message;
+    }
+  }
+  return {};
+}
+
+// What a prune would delete, and all tombstones.
+Result<std::vector<const LineageObject*>> list_garbage(
+    const Lineage& lineage, uint64_t first_job_number,
+    const std::vector<uint64_t>& removed_job_numbers) {
+  IntervalSet pruned_jobs = lineage.get_pruned_jobs();
+  for (const uint64_t number : removed_job_numbers) {
+    pruned_jobs.insert({number, number + 1});
+  }
+  PackSet needed_packs;
+  for (const JobId& id : lineage.get_backup_ids()) {
+    if (pruned_jobs.contains(id.number)) {
+      continue;
+    }
+    const Result<Manifest> manifest = lineage.read_manifest(id.number);
+    if (!manifest) {
+      return tl::unexpected(manifest.error());
+    }
+    insert_packs(*manifest, needed_packs);
+  }
+  std::vector<const LineageObject*> objects;
+  for (const auto& [key, object] : lineage.get_objects()) {
+    const ObjectName& name = object.name;
+    if (name.is_partial || name.kind == ObjectKind::kTombstone ||
+        (name.kind == ObjectKind::kManifest && pruned_jobs.contains(name.job.number)) ||
+        (name.kind == ObjectKind::kPack && name.job.number >= first_job_number &&
+         !needed_packs.contains({name.job.number, name.index}))) {
+      objects.push_back(&object);
+    }
+  }
+  return objects;
+}
+
 class Pruner {
  public:
   Pruner(ObjectStore& store, const JobId& job, const PruneOptions& options)
@@ -75,7 +122,7 @@ class Pruner {
                           "cannot determine the packs of the remaining backup={}: {}",
                           format_job_id(id), manifest.error().message);
       }
-      ++summary_.remaining_backup_count;
+      summary_.remaining_commit_ids[id.number] = manifest->header.group_commit_id;
       garbage_jobs.erase({id.number, id.number + 1});
       insert_packs(*manifest, needed_packs_);
     }
@@ -105,7 +152,7 @@ class Pruner {
         if (kind == ObjectKind::kPack && !object.name.is_partial &&
             object.name.job.number < options_.first_job_number) {
           ++summary_.deferred_object_count;
-        } else if (const Result<> result = delete_versions(object); !result) {
+        } else if (const Result<> result = delete_versions(store_, object, summary_); !result) {
           return tl::unexpected(result.error());
         }
       }
@@ -153,21 +200,6 @@ class Pruner {
             !needed_packs_.contains({name.job.number, name.index}));
   }
 
-  Result<> delete_versions(const LineageObject& object) {
-    for (const ObjectInfo& version : object.versions) {
-      Result<> result = store_.delete_object(version.id);
-      if (result) {
-        ++summary_.deleted_object_count;
-        summary_.deleted_bytes += version.size_bytes;
-      } else if (result.error().code != ErrorCode::kPermissionDenied) {
-        return result;
-      } else if (summary_.refused_object_count++ == 0) {
-        summary_.first_refusal = result.error().message;
-      }
-    }
-    return {};
-  }
-
   ObjectStore& store_;
   const JobId& job_;
   const PruneOptions& options_;
@@ -182,7 +214,7 @@ class Pruner {
 Result<> check_listing(const Lineage& lineage, const JobId& job, const ExpectedJobs& expected) {
   const IntervalSet missing = lineage.find_missing_jobs(expected);
   if (missing.empty()) {
-    return {};
+    return lineage.check_backups_listed(expected.possible_backup_numbers);
   }
   ObjectStore& store = lineage.get_store();
   const Result<Lineage> reloaded = Lineage::load_for_running_job(store, job);
@@ -219,34 +251,45 @@ Result<> check_not_locked(const BackupHeader& header, uint64_t now_unix_seconds)
 
 Result<GarbageCount> count_garbage(const Lineage& lineage, uint64_t first_job_number,
                                    const std::vector<uint64_t>& removed_job_numbers) {
-  IntervalSet pruned_jobs = lineage.get_pruned_jobs();
-  for (const uint64_t number : removed_job_numbers) {
-    pruned_jobs.insert({number, number + 1});
+  return list_garbage(lineage, first_job_number, removed_job_numbers).map([](const auto& objects) {
+    GarbageCount count;
+    for (const LineageObject* object : objects) {
+      const bool is_tombstone =
+          object->name.kind == ObjectKind::kTombstone && !object->name.is_partial;
+      ++(is_tombstone ? count.tombstone_count : count.object_count);
+    }
+    return count;
+  });
+}
+
+Result<uint64_t> delete_unused_packs(ObjectStore& store, const JobId& job,
+                                     const std::vector<uint64_t>& removed_job_numbers,
+                                     const PruneOptions& options) {
+  const Result<Lineage> lineage = Lineage::load_for_running_job(store, job);
+  if (!lineage) {
+    return tl::unexpected(lineage.error());
   }
-  PackSet needed_packs;
-  for (const JobId& id : lineage.get_backup_ids()) {
-    if (pruned_jobs.contains(id.number)) {
+  const auto garbage =
+      check_listing(*lineage, job, options.expected)
+          .and_then([&] {
+            return list_garbage(*lineage, options.first_job_number, removed_job_numbers);
+          })
+          .and_then([&](auto objects) {
+            return options.confirm_removal().map([&] { return std::move(objects); });
+          });
+  if (!garbage) {
+    return tl::unexpected(garbage.error());
+  }
+  PruneSummary summary;
+  for (const LineageObject* object : *garbage) {
+    if (object->name.kind != ObjectKind::kPack) {
       continue;
     }
-    const Result<Manifest> manifest = lineage.read_manifest(id.number);
-    if (!manifest) {
-      return tl::unexpected(manifest.error());
-    }
-    insert_packs(*manifest, needed_packs);
-  }
-  GarbageCount count;
-  for (const auto& [key, object] : lineage.get_objects()) {
-    const ObjectName& name = object.name;
-    if (name.is_partial ||
-        (name.kind == ObjectKind::kManifest && pruned_jobs.contains(name.job.number)) ||
-        (name.kind == ObjectKind::kPack && name.job.number >= first_job_number &&
-         !needed_packs.contains({name.job.number, name.index}))) {
-      ++count.object_count;
-    } else if (name.kind == ObjectKind::kTombstone) {
-      ++count.tombstone_count;
+    if (const Result<> deleted = delete_versions(store, *object, summary); !deleted) {
+      return tl::unexpected(deleted.error());
     }
   }
-  return count;
+  return summary.deleted_bytes;
 }
 
 Result<PruneSummary> prune_lineage(ObjectStore& store, const JobId& job,

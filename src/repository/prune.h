@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -28,7 +29,8 @@ struct PruneSummary {
   std::string first_refusal;
   // Packs that no listed backup needs, and that are below PruneOptions.first_job_number.
   uint64_t deferred_object_count = 0;
-  uint64_t remaining_backup_count = 0;
+  // It has each remaining backup, by job number. The id is empty outside a group.
+  std::map<uint64_t, std::string> remaining_commit_ids;
   IntervalSet pruned_jobs;                 // Including those of earlier prunes.
   std::set<std::string> group_commit_ids;  // Of the removed backups.
 };
@@ -50,6 +52,15 @@ struct GarbageCount {
 // What a prune would delete. Blocks.
 Result<GarbageCount> count_garbage(const Lineage& lineage, uint64_t first_job_number,
                                    const std::vector<uint64_t>& removed_job_numbers);
+
+// For a store that refuses the tombstones of prune_lineage(): deletes the packs that it would, and
+// returns their size. The removed backups are unusable until it succeeds. Blocks.
+//
+// No tombstone fences older jobs. So the owner must have recorded the removal, must use none of
+// these backups as a base, and must accept no result of an older job.
+Result<uint64_t> delete_unused_packs(ObjectStore& store, const JobId& job,
+                                     const std::vector<uint64_t>& removed_job_numbers,
+                                     const PruneOptions& options);
 
 // Removes the backups `removed_job_numbers` and every older job without a manifest from the
 // lineage of `job`, and deletes the objects that no remaining backup needs. Blocks.

@@ -8,8 +8,10 @@
 #include "control/job_description.h"
 #include "repository/format/markers.h"
 #include "repository/lineage.h"
+#include "worker/lineage_index.h"
 #include "worker/repository_access.h"
 #include "worker/shared_damage.h"
+#include "worker/tombstone_damage_store.h"
 
 namespace steadydisk::worker {
 namespace {
@@ -20,11 +22,10 @@ constexpr uint64_t kMarkerLockSeconds = 1800;
 // True if the oldest object that `state` expects is lost, and so is each object before it.
 bool is_lineage_erased(repository::ObjectStore& store, const std::string& name,
                        const proto::LineageState& state) {
-  repository::ObjectName oldest{{name, state.prune_job_number()},
-                                repository::ObjectKind::kTombstone,
-                                repository::kCumulativeTombstoneIndex};
-  if (state.prune_job_number() == 0 && !state.backup_job_numbers().empty()) {
-    oldest = {{name, state.backup_job_numbers(0)}};
+  repository::ObjectName oldest{{name, get_oldest_expected_job(state)}};
+  if (state.prune_job_number() != 0) {
+    oldest = {oldest.job, repository::ObjectKind::kTombstone,
+              repository::kCumulativeTombstoneIndex};
   }
   const Result<std::string> first_byte =
       store.get_object({repository::format_object_key(oldest), ""}, {0, 1});
@@ -37,12 +38,26 @@ bool is_lineage_erased(repository::ObjectStore& store, const std::string& name,
           lineage->get_objects().begin()->second.name.job.number > oldest.job.number);
 }
 
-// The marker does not show it if another cluster, or an interrupted request, has written a new one.
-bool is_emptied(const Attempt& attempt) {
+bool are_lineages_erased(const Attempt& attempt) {
   const auto& lineages = attempt.assignment.lineages();
   return !lineages.empty() && std::all_of(lineages.begin(), lineages.end(), [&](const auto& entry) {
     return is_lineage_erased(attempt.store, entry.first, entry.second);
   });
+}
+
+// The marker does not show it if another cluster, or an interrupted request, has written a new one.
+// Backups may have followed, but an emptying erases the oldest expected object and the index too.
+bool is_emptied(const Attempt& attempt) {
+  const auto& lineages = attempt.assignment.lineages();
+  const auto oldest = std::ranges::min_element(
+      lineages, {}, [](const auto& entry) { return get_oldest_expected_job(entry.second); });
+  if (oldest == lineages.end() || !is_lineage_erased(attempt.store, oldest->first, oldest->second)) {
+    return false;
+  }
+  const auto lineage = repository::Lineage::load_lineage(attempt.store, oldest->first);
+  return (lineage && !lineage->get_objects().empty()) ||
+         !is_lineage_indexed(attempt.store, oldest->first).value_or(true) ||
+         are_lineages_erased(attempt);
 }
 
 // The manager keeps the records of the lineages that remain.
@@ -63,7 +78,7 @@ Result<> check_mounted(const Attempt& attempt) {
   const Result<> marker =
       attempt.get_job().initialize().expects_marker() ? check_marker(attempt.store) : Result<>();
   const bool has_lineage =
-      !marker && !attempt.assignment.lineages().empty() && !is_emptied(attempt);
+      !marker && !attempt.assignment.lineages().empty() && !are_lineages_erased(attempt);
   return has_lineage ? Result<>() : marker;
 }
 
@@ -123,16 +138,7 @@ void report_highest_job_numbers(Attempt& attempt) {
   }
 }
 
-}  // namespace
-
-void Attempt::add_warning(const std::string& message) {
-  spdlog::warn("the {} of {}: {}", get_job_kind(get_job()), format_job_subject(get_job()), message);
-  if (result.warnings_size() < kMaxWarningCount) {
-    result.add_warnings(format_job_error({ErrorCode::kIoError, message}));
-  }
-}
-
-Result<> run_job(Attempt& attempt) {
+Result<> run_checked_job(Attempt& attempt) {
   Result<> result =
       attempt.get_job().has_initialize() ? check_mounted(attempt) : check_marker(attempt.store);
   attempt.result.set_is_repository_inaccessible(!result);
@@ -149,6 +155,27 @@ Result<> run_job(Attempt& attempt) {
   } else if (!result) {
     report_unreadable_pack(attempt, result.error());
   }
+  return result;
+}
+
+}  // namespace
+
+void Attempt::add_warning(const std::string& message) {
+  spdlog::warn("the {} of {}: {}", get_job_kind(get_job()), format_job_subject(get_job()), message);
+  if (result.warnings_size() < kMaxWarningCount) {
+    result.add_warnings(format_job_error({ErrorCode::kIoError, message}));
+  }
+}
+
+Result<> run_job(Attempt& attempt) {
+  if (!attempt.suspects_unreadable_object()) {
+    return run_checked_job(attempt);
+  }
+  TombstoneDamageStore store(attempt.store);
+  Attempt tolerant_attempt{attempt.assignment, store, attempt.progress, attempt.access_cluster,
+                           attempt.start_unix_seconds};
+  Result<> result = run_checked_job(tolerant_attempt);
+  attempt.result.MergeFrom(tolerant_attempt.result);
   return result;
 }
 

@@ -11,6 +11,7 @@
 #include "repository/image_fixture.h"
 #include "repository/memory_store_fake.h"
 #include "repository/prune.h"
+#include "worker/backup_index.h"
 #include "worker/lineage_index.h"
 #include "worker/repository_access.h"
 
@@ -49,7 +50,7 @@ class AttemptTest : public testing::Test {
     for (proto::JobVolume& volume : *assignment_.mutable_job()->mutable_volumes()) {
       volume.set_job_number(next_job_number_++);
     }
-    Attempt attempt{assignment_, store_, progress_, [](ClusterAction) { return Result<>(); }};
+    Attempt attempt{assignment_, store_, progress_, [](ClusterAction) { return Result<>(); }, unix_seconds_};
     if (const Result<> status = run_job(attempt); !status) {
       set_job_error(attempt.result, status.error());
     }
@@ -81,6 +82,14 @@ class AttemptTest : public testing::Test {
     source.set_id(id);
     return run_attempt();
   }
+  // Writes only the indexes, since the cluster is not accessed.
+  proto::JobResult start_backup(uint64_t job_number) {
+    assignment_.clear_job();
+    assignment_.mutable_job()->mutable_backup();
+    assignment_.mutable_job()->add_volumes()->set_lineage(lineage_);
+    next_job_number_ = job_number;
+    return run_attempt();
+  }
   proto::LineageState& get_state() { return (*assignment_.mutable_lineages())[lineage_]; }
   std::string get_manifest_key(uint64_t number) { return format_object_key({{lineage_, number}}); }
 
@@ -89,6 +98,7 @@ class AttemptTest : public testing::Test {
   proto::JobAssignment assignment_;
   AttemptProgress progress_;
   uint64_t next_job_number_ = 10;
+  uint64_t unix_seconds_ = 0;
 };
 
 TEST_F(AttemptTest, SelectionChangesNothingAndARepeatedRemovalCountsItsBackups) {
@@ -450,6 +460,159 @@ TEST_F(AttemptTest, UnreadableTombstoneBlocksNeitherAListingNorARestore) {
   EXPECT_EQ(restore_backup("").error(), "");
   assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
   EXPECT_THAT(run_attempt().error(), HasSubstr("cannot read"));
+}
+
+TEST_F(AttemptTest, TombstoneThatStaysUnreadableIsReplacedByAPrune) {
+  ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {1}, 0));
+  store_.unreadable_key = format_object_key({{lineage_, 4}, repository::ObjectKind::kTombstone, 1});
+  get_state().set_prune_job_number(4);
+  assignment_.set_failure_count(3);
+  EXPECT_EQ(verify_volume().totals().backup_count(), 2);
+  EXPECT_EQ(start_backup(10).error(), "");
+  assign_prune(proto::JobAssignment::SELECT).set_keep_count(2);
+  EXPECT_EQ(run_attempt().error(), "");
+  EXPECT_FALSE(store_.objects.contains(store_.unreadable_key));
+  EXPECT_EQ(repository::restore_image(store_, {lineage_, 2}), (Image{9, 2}));
+}
+
+TEST_F(AttemptTest, IndexedBackupThatEveryListingOmitsStopsPrunesAndListings) {
+  ASSERT_EQ(start_backup(4).error(), "");
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 4}, 3, 2), {9, 3}, {9, 3}));
+  for (const uint64_t number : {2, 4}) {
+    store_.is_unlisted = [&](const std::string& key) { return key == get_manifest_key(number); };
+    // A later backup keeps the entry, and a damaged slot leaves the other.
+    for (int count = 0; count < 2; ++count) {
+      ASSERT_EQ(start_backup(next_job_number_).error(), "");
+    }
+    store_.objects.at("lineages/" + lineage_ + "/backups-0").clear();
+    for (const auto stage : {proto::JobAssignment::SELECT, proto::JobAssignment::REMOVE}) {
+      assign_prune(stage);
+      EXPECT_THAT(run_attempt().error(), HasSubstr("has omitted " + get_manifest_key(number)));
+    }
+    EXPECT_THAT(list_shard().error(), HasSubstr("has omitted"));
+    EXPECT_THAT(verify_volume().error(), HasSubstr("has omitted"));
+    store_.is_unlisted = nullptr;
+    EXPECT_TRUE(repository::restore_image(store_, {lineage_, number}));
+  }
+  // The entries of the attempts without a manifest stop nothing.
+  assign_prune(proto::JobAssignment::SELECT);
+  EXPECT_EQ(run_attempt().error(), "");
+  EXPECT_EQ(list_shard().page().backups_size(), 4);
+}
+
+TEST_F(AttemptTest, IndexKeepsMoreBackupsThanTheCatalogAndStopsAnOlderJob) {
+  for (uint64_t number = 100; number < 1200; ++number) {
+    store_.objects[get_manifest_key(number)] = "manifest";
+  }
+  ASSERT_EQ(start_backup(2000).error(), "");
+  EXPECT_THAT(read_backup_index(store_, lineage_).value(), testing::SizeIs(1104));
+  store_.is_unlisted = [&](const std::string& key) { return key > get_manifest_key(4); };
+  EXPECT_THAT(start_backup(50).error(), HasSubstr("has omitted"));
+}
+
+TEST_F(AttemptTest, PruneConfirmsTheCommitsOfAnOlderRelease) {
+  // The first commit is lost after the prune, and the second while the catalog has its backup.
+  get_state().add_backup_job_numbers(2);
+  store_.objects.erase("groups/2");
+  assign_prune(proto::JobAssignment::REMOVE);
+  get_state().add_removed_job_numbers(3);
+  ASSERT_EQ(run_attempt().error(), "");
+  get_state().Clear();
+  ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 20}, {}, 0));
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/2"));
+  EXPECT_TRUE(store_.objects.contains("confirmations/1"));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsAWholeCutBehindACommitWithoutItsReusedMember) {
+  const std::string peer = make_lineage_name("log", 1, 2);
+  for (const repository::GroupCommit& commit :
+       {repository::GroupCommit{"4", {{lineage_, 4}, {peer, 4}}}, {"5", {{lineage_, 5}}}}) {
+    for (const repository::JobId& member : commit.members) {
+      auto request = repository::make_request(member, 0, 2);
+      request.header.snapshot.epoch = member.number;
+      request.header.snapshot.cut_identity = "cut";
+      request.header.snapshot.group_volume_count = 2;
+      request.header.group_commit_id = commit.id;
+      ASSERT_TRUE(write_image(store_, request, {}, {9, 9}));
+    }
+    ASSERT_TRUE(repository::commit_group(store_, commit));
+  }
+  assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
+  EXPECT_THAT(run_attempt().prune_selection().lineages().at(lineage_).numbers(),
+              ElementsAre(1, 2, 3));
+}
+
+TEST_F(AttemptTest, PruneOmitsTheNewerBackupsOfAFormerOffset) {
+  get_state().set_job_number_limit(9);
+  (*get_state().mutable_newer_job_ranges())[2] = 3;
+  assign_prune(proto::JobAssignment::SELECT).set_keep_count(0);
+  EXPECT_THAT(run_attempt().prune_selection().lineages().at(lineage_).numbers(), ElementsAre(1, 3));
+}
+
+TEST_F(AttemptTest, FullBucketLosesOnlyTheUnusedPacksBeforeItsTombstone) {
+  store_.max_object_count = store_.objects.size() - 1;
+  assign_prune(proto::JobAssignment::REMOVE);
+  get_state().add_removed_job_numbers(3);
+  const size_t object_count = store_.objects.size();
+  EXPECT_EQ(get_job_status(run_attempt()).error().code, ErrorCode::kUnavailable);
+  EXPECT_LT(store_.objects.size(), object_count);
+  EXPECT_EQ(repository::restore_image(store_, {lineage_, 2}), (Image{9, 2}));
+  store_.max_object_count = SIZE_MAX;
+  EXPECT_EQ(run_attempt().totals().backup_count(), 1);
+}
+
+TEST_F(AttemptTest, ScheduleUnderALockPrunesOnceItsOldestLockHasLongEnded) {
+  constexpr uint64_t kLockEnd = 5000;
+  std::erase_if(store_.objects, [](const auto& item) { return item.first.starts_with("lineages"); });
+  for (const uint32_t number : {1, 2, 3}) {
+    repository::Manifest manifest{repository::make_request({lineage_, number}, 0, 2).header, {{}}};
+    manifest.header.snapshot.schedule = number == 1 ? "" : "frequent";
+    manifest.header.retain_until_unix_seconds = number == 1 ? 0 : kLockEnd + number;
+    store_.objects[get_manifest_key(number)] = repository::encode_manifest(manifest);
+  }
+  assignment_.mutable_repository()->set_lock_seconds(1600);
+  assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
+  assignment_.mutable_job()->set_schedule("frequent");
+  const auto objects = store_.objects;
+  for (const uint64_t unix_seconds : {kLockEnd - 100, kLockEnd + 101}) {
+    unix_seconds_ = unix_seconds;
+    EXPECT_FALSE(run_attempt().has_prune_selection());
+    EXPECT_EQ(store_.objects, objects);
+  }
+  ++unix_seconds_;
+  EXPECT_THAT(run_attempt().prune_selection().lineages().at(lineage_).numbers(), ElementsAre(2));
+}
+
+TEST_F(AttemptTest, PruneReportsTheFailedMembersThatRemain) {
+  get_state().add_failed_job_numbers(2);
+  get_state().add_failed_job_numbers(5);
+  assign_prune(proto::JobAssignment::REMOVE);
+  EXPECT_THAT(run_attempt().pruned_lineages().at(lineage_).remaining_failed_job_numbers(),
+              ElementsAre(2));
+}
+
+TEST_F(AttemptTest, PruneWithoutVolumesReportsOnlyTheUnknownLineagesOfItsCluster) {
+  assignment_.mutable_job()->mutable_prune();
+  assignment_.set_cluster_id(0x11);
+  EXPECT_THAT(run_attempt().page().backups(), IsEmpty());
+  assignment_.set_cluster_id(1);
+  EXPECT_THAT(run_attempt().page().backups(),
+              ElementsAre(testing::Property(&proto::BackupInfo::volume, "disk")));
+  assignment_.add_known_volume_ids(1);
+  EXPECT_THAT(run_attempt().page().backups(), IsEmpty());
+}
+
+TEST_F(AttemptTest, InitializationNoticesAnEmptyingThatANewVolumeHasFollowed) {
+  assignment_.mutable_job()->mutable_initialize();
+  get_state().add_backup_job_numbers(1);
+  const std::string peer = make_lineage_name("log", 1, 2);
+  (*assignment_.mutable_lineages())[peer].add_backup_job_numbers(5);
+  ASSERT_TRUE(index_lineage(store_, lineage_));
+  std::erase_if(store_.objects, [](const auto& item) { return item.first.starts_with("lineages"); });
+  ASSERT_TRUE(write_image(store_, repository::make_request({peer, 5}, 0, 2), {}, {9, 5}));
+  EXPECT_FALSE(run_attempt().has_created_marker());  // Only one volume has lost its backups.
+  std::erase_if(store_.objects, [](const auto& item) { return item.first.starts_with("index"); });
+  EXPECT_EQ(run_attempt().lowest_job_numbers().at(peer), 5);
 }
 
 TEST_F(AttemptTest, IdRestoresABackupBehindATombstoneOnlyIfItIsLocked) {

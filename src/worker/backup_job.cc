@@ -1,8 +1,13 @@
+#include <algorithm>
+#include <set>
+#include <string>
+
 #include "backup/snapshot_reader.h"
 #include "repository/backup_reader.h"
 #include "repository/backup_writer.h"
 #include "repository/group_commit.h"
 #include "worker/attempt.h"
+#include "worker/backup_index.h"
 #include "worker/lineage_index.h"
 #include "worker/stream_conversion.h"
 
@@ -47,8 +52,34 @@ repository::BackupRequest make_request(const Attempt& attempt, const proto::JobV
   return request;
 }
 
-// The base has the job's snapshot. It is the job's result only if no other schedule can prune it,
-// and its lock lasts as long as a new one. Otherwise the job writes a manifest of its own.
+// A base that has the job's snapshot is its result only if no other schedule can prune it, and its
+// lock lasts as long as a new one.
+bool is_reusable(const Attempt& attempt, const proto::JobVolume& volume,
+                 const repository::BackupHeader& base) {
+  const repository::BackupHeader header = make_request(attempt, volume, base.snapshot, "").header;
+  return (base.snapshot.schedule.empty() || base.snapshot.schedule == header.snapshot.schedule) &&
+         base.retain_until_unix_seconds >= header.retain_until_unix_seconds;
+}
+
+// A keep count knows a cut only by its commit, which must therefore list every member. So a group
+// reuses either one earlier commit's backups for all its volumes, or none.
+bool is_group_reusable(const Attempt& attempt) {
+  const auto& volumes = attempt.get_job().volumes();
+  std::set<std::string> commit_ids;
+  return std::ranges::all_of(volumes, is_backed_up) &&
+         std::ranges::all_of(volumes, [&](const proto::JobVolume& volume) {
+           const auto base = repository::Lineage::load_lineage(attempt.store, volume.lineage())
+                                 .and_then([&](const repository::Lineage& lineage) {
+                                   return lineage.read_manifest(volume.base_job_number());
+                                 });
+           commit_ids.insert(base ? base->header.group_commit_id : "");
+           return !commit_ids.contains("") && commit_ids.size() == 1 &&
+                  is_reusable(attempt, volume, base->header);
+         });
+}
+
+// The base has the job's snapshot. Unless it is the job's result, the job copies its manifest.
+// `commit` has an id if the job writes all members of a group.
 Result<> reuse_base(Attempt& attempt, const proto::JobVolume& volume,
                     repository::GroupCommit& commit) {
   const auto base = repository::BackupReader::open_backup(
@@ -60,14 +91,12 @@ Result<> reuse_base(Attempt& attempt, const proto::JobVolume& volume,
     return tl::unexpected(error);
   }
   const repository::BackupHeader& header = base->get_manifest().header;
-  const repository::BackupRequest request =
-      make_request(attempt, volume, header.snapshot, commit.id);
-  if ((header.snapshot.schedule.empty() ||
-       header.snapshot.schedule == request.header.snapshot.schedule) &&
-      header.retain_until_unix_seconds >= request.header.retain_until_unix_seconds) {
+  if (commit.id.empty() && is_reusable(attempt, volume, header)) {
     (*attempt.result.mutable_backup_job_numbers())[volume.lineage()] = header.id.number;
     return base->check_inheritable();
   }
+  const repository::BackupRequest request =
+      make_request(attempt, volume, header.snapshot, commit.id);
   commit.members.push_back(request.header.id);
   return repository::copy_backup(attempt.store, request).map([](const repository::Manifest&) {});
 }
@@ -151,11 +180,29 @@ Result<> index_lineages(Attempt& attempt) {
   return result;
 }
 
+// Storage that forbids the replacement of an object must still accept backups.
+Result<> index_backups(Attempt& attempt) {
+  for (const proto::JobVolume& volume : attempt.get_job().volumes()) {
+    Result<> indexed = index_backup(attempt.store, {volume.lineage(), volume.job_number()});
+    if (indexed) {
+      continue;
+    }
+    const ErrorCode code = indexed.error().code;
+    if (code == ErrorCode::kUnavailable || code == ErrorCode::kNoSpace ||
+        code == ErrorCode::kFenced) {
+      return indexed;
+    }
+    attempt.add_warning(fmt::format("cannot index the backup of '{}': {}", volume.name(),
+                                    indexed.error().message));
+  }
+  return {};
+}
+
 Result<> back_up_volumes(Attempt& attempt) {
   return attempt.access_cluster([&](const backup::Environment& environment) {
     const int volume_count = attempt.get_job().volumes_size();
     repository::GroupCommit commit;
-    if (volume_count > 1) {
+    if (volume_count > 1 && !is_group_reusable(attempt)) {
       commit.id =
           fmt::format("{:016x}{:016x}", environment.runtime.get_random("worker").draw_bits(),
                       attempt.assignment.attempt_id());
@@ -167,7 +214,7 @@ Result<> back_up_volumes(Attempt& attempt) {
         report_unusable_bases(attempt, index + 1);
       }
     }
-    if (!result || volume_count <= 1 || commit.members.empty()) {
+    if (!result || commit.id.empty()) {
       return result;
     }
     // This attempt has written or checked each object, so a missing one is probably only unlisted.
@@ -185,9 +232,10 @@ Result<> back_up_volumes(Attempt& attempt) {
 }  // namespace
 
 Result<> run_backup(Attempt& attempt) {
-  return index_lineages(attempt).and_then([&] { return back_up_volumes(attempt); }).and_then([&] {
-    return index_lineages(attempt);
-  });
+  return index_lineages(attempt)
+      .and_then([&] { return index_backups(attempt); })
+      .and_then([&] { return back_up_volumes(attempt); })
+      .and_then([&] { return index_lineages(attempt); });
 }
 
 }  // namespace steadydisk::worker

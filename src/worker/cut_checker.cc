@@ -6,25 +6,36 @@
 
 namespace steadydisk::worker {
 
-Result<uint64_t> CutChecker::find_restorable_backup(
+Result<std::set<uint64_t>> CutChecker::find_restorable_backups(
     std::span<const repository::BackupHeader> backups) {
+  std::set<uint64_t> numbers;
+  uint32_t group_volume_count = 0;  // Of the first result.
   for (const repository::BackupHeader& header : backups) {
     if (header.group_commit_id.empty()) {
-      return header.id.number;
+      if (numbers.empty()) {
+        return std::set{header.id.number};
+      }
+      continue;
     }
     if (!results_.contains(header.group_commit_id)) {
       results_.emplace(header.group_commit_id, check_other_members(header));
     }
-    const Result<>& result = results_.at(header.group_commit_id);
-    if (result) {
-      return header.id.number;
+    const Result<size_t>& member_count = results_.at(header.group_commit_id);
+    if (!member_count && member_count.error().code != ErrorCode::kNotFound &&
+        member_count.error().code != ErrorCode::kCorruption) {
+      return tl::unexpected(member_count.error());
     }
-    if (result.error().code != ErrorCode::kNotFound &&
-        result.error().code != ErrorCode::kCorruption) {
-      return tl::unexpected(result.error());
+    if (member_count && numbers.empty()) {
+      numbers.insert(header.id.number);
+      group_volume_count = header.snapshot.group_volume_count;
+    }
+    // A commit of release 0.3.0 omits the members whose backups it has reused.
+    if (member_count && *member_count >= group_volume_count) {
+      numbers.insert(header.id.number);
+      break;
     }
   }
-  return 0;
+  return numbers;
 }
 
 Result<> CutChecker::check_member(const repository::JobId& member) {
@@ -38,7 +49,7 @@ Result<> CutChecker::check_member(const repository::JobId& member) {
   return lineages_.at(member.lineage).read_complete_manifest(member.number).map([](const auto&) {});
 }
 
-Result<> CutChecker::check_other_members(const repository::BackupHeader& header) {
+Result<size_t> CutChecker::check_other_members(const repository::BackupHeader& header) {
   return repository::read_group_commit(*store_, header.group_commit_id)
       .and_then([&](const repository::GroupCommit& commit) {
         Result<> result;
@@ -47,7 +58,7 @@ Result<> CutChecker::check_other_members(const repository::BackupHeader& header)
             result = check_member(member);
           }
         }
-        return result;
+        return result.map([&] { return commit.members.size(); });
       });
 }
 

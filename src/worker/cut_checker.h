@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 
@@ -16,16 +17,19 @@ class CutChecker {
   explicit CutChecker(repository::ObjectStore& store) : store_(&store) {}
 
   // The job number of the first of the usable `backups` that has no other member, or whose other
-  // members are all complete. Zero for none. Blocks.
-  Result<uint64_t> find_restorable_backup(std::span<const repository::BackupHeader> backups);
+  // members are all complete. If its commit lacks volumes of the group, also that of the first such
+  // backup whose commit has all. Blocks.
+  Result<std::set<uint64_t>> find_restorable_backups(
+      std::span<const repository::BackupHeader> backups);
 
  private:
   Result<> check_member(const repository::JobId& member);
-  Result<> check_other_members(const repository::BackupHeader& header);
+  // Returns the commit's member count.
+  Result<size_t> check_other_members(const repository::BackupHeader& header);
 
   repository::ObjectStore* store_;
   std::map<std::string, repository::Lineage> lineages_;
-  std::map<std::string, Result<>> results_;  // By commit id.
+  std::map<std::string, Result<size_t>> results_;  // By commit id.
 };
 
 }  // namespace steadydisk::worker

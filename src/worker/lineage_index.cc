@@ -4,8 +4,11 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
+#include <set>
 
+#include "worker/backup_index.h"
 #include "worker/repository_access.h"
 
 namespace steadydisk::worker {
@@ -28,25 +31,12 @@ std::string make_end_key(const std::string& name) {
   return fmt::format("{}{}/end", repository::kLineagePrefix, name);
 }
 
-// None if the object is absent. A damaged one is empty, because it must not prevent a restore.
 Result<std::optional<std::string>> read_entry(ObjectStore& store, const std::string& key) {
-  const auto read_bytes = [&] { return store.get_object({key, ""}, {0, kEntryBytes}); };
-  Result<std::string> bytes = read_bytes();
-  if (!bytes && bytes.error().code == ErrorCode::kUnavailable) {
-    if (const Result<> accessible = check_marker(store); !accessible) {
-      return tl::unexpected(bytes.error());
-    }
-    bytes = read_bytes();
+  Result<std::optional<std::string>> entry = read_index_object(store, key, kEntryBytes);
+  if (entry && *entry) {
+    absl::StripTrailingAsciiWhitespace(&**entry);
   }
-  if (bytes) {
-    return std::string(absl::StripTrailingAsciiWhitespace(*bytes));
-  }
-  if (bytes.error().code == ErrorCode::kNotFound) {
-    return std::nullopt;
-  }
-  const bool is_damaged =
-      bytes.error().code == ErrorCode::kCorruption || bytes.error().code == ErrorCode::kUnavailable;
-  return is_damaged ? Result<std::optional<std::string>>("") : tl::unexpected(bytes.error());
+  return entry;
 }
 
 // Returns the stored entry, which is that of a concurrent writer if `entry` has lost against it.
@@ -62,8 +52,9 @@ Result<std::string> read_or_write_entry(ObjectStore& store, const std::string& k
     if (contents) {
       return *contents;
     }
-    // A directory refuses a write while another job writes the same key.
-    if (written || written.error().code == ErrorCode::kFailedPrecondition) {
+    // A mount that caches can lack the entry of a concurrent writer.
+    if (written || written.error().code == ErrorCode::kAlreadyExists ||
+        written.error().code == ErrorCode::kFailedPrecondition) {
       return make_error(ErrorCode::kUnavailable, "cannot write {}: {}", key,
                         written ? "it is absent after its write" : written.error().message);
     }
@@ -71,7 +62,7 @@ Result<std::string> read_or_write_entry(ObjectStore& store, const std::string& k
   });
 }
 
-// Bounds the slots of one scan, and more tightly the damaged ones, which may be an outage.
+// Bounds the slots of one scan, and more tightly the unreadable ones, which may be an outage.
 class SlotScan {
  public:
   Result<> count_slot(const std::string& key, const std::string& entry) {
@@ -128,7 +119,44 @@ Result<> check_ends_listed(ObjectStore& store, const std::vector<std::string>& n
   return objects.empty() ? check_marker(store) : Result<>();
 }
 
+using BackupNumbers = std::map<std::string, std::vector<uint64_t>>;  // By lineage.
+
+// Checks the lineages that have a key in `objects`. `known_numbers` keeps the backups that existed
+// at a lineage's first check, so that running jobs cannot fail every listing.
+Result<> check_indexed_backups(ObjectStore& store, const std::vector<ObjectInfo>& objects,
+                               const std::vector<repository::Lineage>& lineages,
+                               BackupNumbers& known_numbers) {
+  std::set<std::string> names;
+  for (const ObjectInfo& object : objects) {
+    const std::string suffix = object.id.key.substr(repository::kLineagePrefix.size());
+    if (const size_t end = suffix.find('/'); end != std::string::npos) {
+      names.insert(suffix.substr(0, end));
+    }
+  }
+  Result<> status;
+  for (const std::string& name : names) {
+    const repository::Lineage empty_lineage(store, name);
+    const auto listed = std::ranges::find(lineages, name, &repository::Lineage::get_name);
+    const repository::Lineage& lineage = listed == lineages.end() ? empty_lineage : *listed;
+    if (!known_numbers.contains(name)) {
+      Result<std::vector<uint64_t>> numbers = list_existing_backups(lineage);
+      if (!numbers) {
+        return tl::unexpected(numbers.error());
+      }
+      known_numbers[name] = std::move(*numbers);
+    }
+    status = status.and_then([&] { return lineage.check_backups_listed(known_numbers[name]); });
+  }
+  return status;
+}
+
 }  // namespace
+
+Result<bool> is_lineage_indexed(ObjectStore& store, const std::string& name) {
+  return read_shard_index(store, name.substr(0, kShardDigitCount)).map([&](const auto& names) {
+    return std::ranges::count(names, name) > 0;
+  });
+}
 
 Result<> index_lineage(ObjectStore& store, const std::string& name) {
   const Result<std::optional<std::string>> end = read_entry(store, make_end_key(name));
@@ -159,23 +187,27 @@ Result<> index_lineage(ObjectStore& store, const std::string& name) {
 Result<std::vector<repository::Lineage>> load_indexed_lineages(
     ObjectStore& store, const std::string& id_prefix,
     const repository::UnreadablePredicate& may_be_unreadable) {
-  if (id_prefix.size() != kShardDigitCount) {
-    return repository::Lineage::load_lineages(store, id_prefix, may_be_unreadable);
-  }
-  const Result<std::vector<std::string>> names = read_shard_index(store, id_prefix);
+  const bool is_shard = id_prefix.size() == kShardDigitCount;
+  const Result<std::vector<std::string>> names =
+      is_shard ? read_shard_index(store, id_prefix) : std::vector<std::string>();
   if (!names) {
     return tl::unexpected(names.error());
   }
+  BackupNumbers known_numbers;
   for (int listing_count = 1;; ++listing_count) {
     const auto objects = store.list_objects(std::string(repository::kLineagePrefix) + id_prefix);
-    if (!objects) {
-      return tl::unexpected(objects.error());
+    auto lineages = objects.and_then([&](const std::vector<ObjectInfo>& listed) {
+      return repository::Lineage::load_listed_lineages(store, listed, may_be_unreadable);
+    });
+    if (!lineages) {
+      return lineages;
     }
-    const Result<> complete = check_ends_listed(store, *names, *objects);
+    const Result<> complete =
+        (is_shard ? check_ends_listed(store, *names, *objects) : Result<>()).and_then([&] {
+          return check_indexed_backups(store, *objects, *lineages, known_numbers);
+        });
     if (complete || listing_count == kMaxListingCount) {
-      return complete.and_then([&] {
-        return repository::Lineage::load_listed_lineages(store, *objects, may_be_unreadable);
-      });
+      return complete.map([&] { return std::move(*lineages); });
     }
   }
 }

@@ -9,8 +9,10 @@
 #include "repository/group_commit.h"
 #include "repository/prune.h"
 #include "worker/attempt.h"
+#include "worker/backup_index.h"
 #include "worker/backup_selection.h"
 #include "worker/cut_checker.h"
+#include "worker/lineage_discovery.h"
 #include "worker/repository_access.h"
 #include "worker/retention.h"
 
@@ -26,6 +28,7 @@ using repository::Lineage;
 constexpr int kMaxSelectedBackupCount = 10'000;
 // Of a lineage, whose record keeps no more.
 constexpr int kMaxReportedBackupCount = 1000;
+constexpr uint64_t kPrunesPerLock = 16;
 
 ExpectedJobs get_expected_jobs(const Attempt& attempt, const proto::JobVolume& volume) {
   const proto::LineageState& state = attempt.get_lineage_state(volume.lineage());
@@ -37,6 +40,14 @@ ExpectedJobs get_expected_jobs(const Attempt& attempt, const proto::JobVolume& v
   return expected;
 }
 
+Result<ExpectedJobs> read_expected_jobs(const Attempt& attempt, const proto::JobVolume& volume) {
+  return read_backup_index(attempt.store, volume.lineage()).map([&](std::vector<uint64_t> numbers) {
+    ExpectedJobs expected = get_expected_jobs(attempt, volume);
+    expected.possible_backup_numbers = std::move(numbers);
+    return expected;
+  });
+}
+
 bool has_only_ids(const proto::PruneJob& prune) {
   return !prune.has_keep_count() && !prune.removals().empty() &&
          std::ranges::none_of(prune.removals(),
@@ -46,8 +57,7 @@ bool has_only_ids(const proto::PruneJob& prune) {
 // An id needs no complete listing, so it can name a job whose objects are lost.
 Result<> add_missing_jobs(const Attempt& attempt, const proto::JobVolume& volume,
                           const Lineage& lineage, std::set<uint64_t>& numbers) {
-  const ExpectedJobs expected = get_expected_jobs(attempt, volume);
-  const IntervalSet missing = lineage.find_missing_jobs(expected);
+  const IntervalSet missing = lineage.find_missing_jobs(get_expected_jobs(attempt, volume));
   const proto::PruneJob& prune = attempt.get_job().prune();
   for (const proto::BackupSelection& removal : prune.removals()) {
     const auto [name, number] = split_backup_id(removal.id());
@@ -55,19 +65,24 @@ Result<> add_missing_jobs(const Attempt& attempt, const proto::JobVolume& volume
       numbers.insert(number);
     }
   }
-  return has_only_ids(prune) ? Result<>()
-                             : repository::check_listing(
-                                   lineage, {volume.lineage(), volume.job_number()}, expected);
+  if (has_only_ids(prune)) {
+    return {};
+  }
+  return read_expected_jobs(attempt, volume).and_then([&](const ExpectedJobs& expected) {
+    return repository::check_listing(lineage, {volume.lineage(), volume.job_number()}, expected);
+  });
 }
 
-// A keep count retains the newest backup whose whole cut can be restored. That is at most one
-// additional backup, so members that were pruned on purpose make none accumulate.
-Result<uint64_t> find_retained_backup(const proto::Job& job, const proto::LineageState& state,
-                                      const BackupListing& listing, CutChecker& checker) {
+// A keep count retains the newest backup whose whole cut can be restored. That is at most two
+// additional backups, so members that were pruned on purpose make none accumulate.
+Result<std::set<uint64_t>> find_retained_backups(const proto::Job& job,
+                                                 const proto::LineageState& state,
+                                                 const BackupListing& listing,
+                                                 CutChecker& checker) {
   const uint64_t keep_count = job.prune().keep_count();
   const std::vector<repository::BackupHeader> counted = list_counted_backups(job, state, listing);
-  return keep_count == 0 || counted.size() <= keep_count ? Result<uint64_t>(0)
-                                                         : checker.find_restorable_backup(counted);
+  return keep_count == 0 || counted.size() <= keep_count ? std::set<uint64_t>()
+                                                         : checker.find_restorable_backups(counted);
 }
 
 Result<> add_listed_backups(Attempt& attempt, const proto::JobVolume& volume,
@@ -80,13 +95,13 @@ Result<> add_listed_backups(Attempt& attempt, const proto::JobVolume& volume,
       return unambiguous;
     }
   }
-  const Result<uint64_t> retained_number =
-      find_retained_backup(attempt.get_job(), state, listing, checker);
-  if (!retained_number) {
-    return tl::unexpected(retained_number.error());
+  const Result<std::set<uint64_t>> retained_numbers =
+      find_retained_backups(attempt.get_job(), state, listing, checker);
+  if (!retained_numbers) {
+    return tl::unexpected(retained_numbers.error());
   }
   numbers.merge(select_removed_backups(attempt.get_job(), volume, state, listing,
-                                       attempt.start_unix_seconds, *retained_number));
+                                       attempt.start_unix_seconds, *retained_numbers));
   Result<> result;
   for (const repository::BackupHeader& header : list_headers(listing)) {
     if (result && numbers.contains(header.id.number)) {
@@ -113,7 +128,7 @@ Result<> check_names_match(const proto::PruneJob& prune, const BackupListing& li
   return {};
 }
 
-// Selects the members that the failed attempts of the schedule's group backups have written. Only
+// Selects the members that the failed attempts of group backups have written. Only
 // the catalog's record shows a failure: a backup that has succeeded can lose its commit.
 Result<> add_failed_members(const Attempt& attempt, const proto::JobVolume& volume,
                             const BackupListing& listing, std::set<uint64_t>& numbers) {
@@ -196,11 +211,16 @@ void report_summary(Attempt& attempt, const proto::JobVolume& volume,
   const proto::LineageState& state = attempt.get_lineage_state(volume.lineage());
   proto::JobResult::PrunedLineage& pruned =
       (*attempt.result.mutable_pruned_lineages())[volume.lineage()];
-  pruned.set_is_empty(summary.remaining_backup_count == 0);
+  pruned.set_is_empty(summary.remaining_commit_ids.empty());
   pruned.set_first_job_number(state.first_tracked_job_number());
   for (const uint64_t number : state.corrupt_job_numbers()) {
     if (summary.pruned_jobs.contains(number)) {
       pruned.add_pruned_corrupt_job_numbers(number);
+    }
+  }
+  for (const uint64_t number : state.failed_job_numbers()) {
+    if (summary.remaining_commit_ids.contains(number)) {
+      pruned.add_remaining_failed_job_numbers(number);
     }
   }
   if (summary.deferred_object_count > 0) {
@@ -211,6 +231,45 @@ void report_summary(Attempt& attempt, const proto::JobVolume& volume,
   }
 }
 
+// The catalog forgets its backups after this prune. Only a confirmation then shows a lost commit.
+Result<> add_confirmations(const Attempt& attempt, const proto::JobVolume& volume,
+                           const repository::PruneSummary& summary) {
+  const ExpectedJobs expected = get_expected_jobs(attempt, volume);
+  for (const auto& [number, commit_id] : summary.remaining_commit_ids) {
+    if (commit_id.empty() || number < expected.prune_number) {
+      continue;
+    }
+    // Another member's prune may be writing it, and a full repository must remain prunable.
+    if (Result<> added = repository::add_missing_confirmation(
+            attempt.store, commit_id, {volume.lineage(), number},
+            /*has_succeeded=*/std::ranges::count(expected.backup_numbers, number) > 0);
+        !added && added.error().code == ErrorCode::kUnavailable) {
+      return added;
+    }
+  }
+  return {};
+}
+
+// Frees space for the tombstones of the next attempt. Returns false if it cannot.
+bool free_prune_space(const Attempt& attempt, const proto::JobVolume& volume,
+                      const std::vector<uint64_t>& removed_numbers,
+                      const repository::PruneOptions& options) {
+  if (release_prune_space(attempt.store)) {
+    return true;
+  }
+  // A manager of release 0.3.0 records no selection, so it could still use a removed base.
+  if (attempt.assignment.prune_stage() == proto::JobAssignment::SELECT_AND_REMOVE) {
+    return false;
+  }
+  const Result<uint64_t> deleted_bytes = repository::delete_unused_packs(
+      attempt.store, {volume.lineage(), volume.job_number()}, removed_numbers, options);
+  // A bucket's server can take minutes to notice the deletions of an earlier attempt.
+  const bool may_have_deleted =
+      !is_directory(attempt.assignment.repository()) && attempt.assignment.failure_count() > 0;
+  return deleted_bytes ? *deleted_bytes > 0 || may_have_deleted
+                       : deleted_bytes.error().code == ErrorCode::kUnavailable;
+}
+
 struct Removal {
   std::vector<uint64_t> job_numbers;
   ExpectedJobs listed_jobs;  // Of the selection, if this attempt has made it.
@@ -219,8 +278,12 @@ struct Removal {
 // Adds the group commits of the removed backups to `commit_ids`.
 Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Removal& removal,
                       std::set<std::string>& commit_ids) {
+  const Result<ExpectedJobs> expected = read_expected_jobs(attempt, volume);
+  if (!expected) {
+    return tl::unexpected(expected.error());
+  }
   repository::PruneOptions options{
-      get_expected_jobs(attempt, volume),
+      *expected,
       attempt.get_lineage_state(volume.lineage()).first_tracked_job_number(),
       has_only_ids(attempt.get_job().prune()), [&] { return attempt.check_not_cancelled(); }};
   std::ranges::copy(removal.listed_jobs.backup_numbers,
@@ -230,11 +293,13 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
   const auto remove_backups = [&] {
     return repository::prune_lineage(attempt.store, {volume.lineage(), volume.job_number()},
                                      removal.job_numbers, attempt.start_unix_seconds, options)
-        .map([&](repository::PruneSummary summary) {
-          proto::JobTotals& totals = *attempt.result.mutable_totals();
-          totals.set_backup_count(totals.backup_count() + removal.job_numbers.size());
-          commit_ids.merge(summary.group_commit_ids);
-          report_summary(attempt, volume, summary);
+        .and_then([&](repository::PruneSummary summary) {
+          return add_confirmations(attempt, volume, summary).map([&] {
+            proto::JobTotals& totals = *attempt.result.mutable_totals();
+            totals.set_backup_count(totals.backup_count() + removal.job_numbers.size());
+            commit_ids.merge(summary.group_commit_ids);
+            report_summary(attempt, volume, summary);
+          });
         });
   };
   const proto::Repository& location = attempt.assignment.repository();
@@ -251,11 +316,11 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
       });
   const bool is_unnecessary = garbage && garbage->object_count == 0 && removal.job_numbers.empty();
   if (!is_unnecessary &&
-      (!garbage || has_only_ids(attempt.get_job().prune()) ||
+      (!garbage || !is_directory(location) || has_only_ids(attempt.get_job().prune()) ||
        garbage->object_count + garbage->tombstone_count >= repository::kTombstonesPerPrune)) {
     result = has_reserve ? result : remove_backups();
     if (!result && result.error().code == ErrorCode::kNoSpace &&
-        release_prune_space(attempt.store)) {
+        free_prune_space(attempt, volume, removal.job_numbers, options)) {
       result.error().code = ErrorCode::kUnavailable;
     }
     return result;
@@ -306,9 +371,50 @@ void report_selection(Attempt& attempt, const std::vector<Removal>& removals) {
   }
 }
 
+// Only reads the manifests that precede the schedule's oldest backup.
+bool has_expired_lock(const Attempt& attempt, const Lineage& lineage, uint64_t delay_seconds) {
+  for (const JobId& id : lineage.get_backup_ids()) {
+    const Result<repository::Manifest> manifest = lineage.read_manifest(id.number);
+    if (!manifest) {
+      return true;  // The prune reports it.
+    }
+    const uint64_t lock_end = manifest->header.retain_until_unix_seconds;
+    if (lock_end > attempt.start_unix_seconds + attempt.assignment.repository().lock_seconds()) {
+      continue;  // The duration has been lowered, so newer locks can end earlier.
+    }
+    if (lock_end + delay_seconds > attempt.start_unix_seconds) {
+      return false;
+    }
+    if (manifest->header.snapshot.schedule == attempt.get_job().schedule()) {
+      return true;
+    }
+  }
+  return true;
+}
+
+// Locked backups accumulate, and a prune reads each. So a schedule prunes only once the lock of its
+// oldest backup has been over for a fraction of its duration, and then removes that fraction.
+bool is_prune_due(const Attempt& attempt) {
+  const proto::Job& job = attempt.get_job();
+  const uint64_t delay_seconds = attempt.assignment.repository().lock_seconds() / kPrunesPerLock;
+  if (delay_seconds == 0 || job.schedule().empty() ||
+      attempt.assignment.prune_stage() == proto::JobAssignment::REMOVE) {
+    return true;
+  }
+  return std::ranges::any_of(job.volumes(), [&](const proto::JobVolume& volume) {
+    const Result<Lineage> lineage = Lineage::load_lineage(attempt.store, volume.lineage());
+    // Only a prune replaces a corrupt tombstone, which makes each backup full.
+    return !lineage || !lineage->get_tombstone_status() ||
+           has_expired_lock(attempt, *lineage, delay_seconds);
+  });
+}
+
 }  // namespace
 
 Result<> run_prune(Attempt& attempt) {
+  if (!is_prune_due(attempt)) {
+    return {};
+  }
   const Result<std::vector<Removal>> removals = list_removals(attempt);
   if (!removals) {
     return tl::unexpected(removals.error());
@@ -321,10 +427,11 @@ Result<> run_prune(Attempt& attempt) {
   }
   const auto& volumes = attempt.get_job().volumes();
   std::set<std::string> commit_prefixes;
+  Result<> result;
   if (volumes.empty()) {
     commit_prefixes.insert("");
+    result = report_unknown_lineages(attempt);
   }
-  Result<> result;
   for (int index = 0; result && index < volumes.size(); ++index) {
     result = attempt.report_progress(index, volumes.size(), 0, 1).and_then([&] {
       return prune_volume(attempt, volumes[index], (*removals)[index], commit_prefixes);

@@ -139,6 +139,10 @@ Result<std::unique_ptr<ObjectStore>> open_store(
   return repository::make_directory_store(url.substr(kFileScheme.size()));
 }
 
+bool is_directory(const proto::Repository& repository) {
+  return repository.url().starts_with(kFileScheme);
+}
+
 Result<bool> initialize_repository(ObjectStore& store, uint64_t lock_end_unix_seconds) {
   return has_object(store, kMarkerKey).and_then([&](bool exists) {
     // A locked marker proves that the bucket has object lock.
@@ -152,7 +156,7 @@ Result<bool> initialize_repository(ObjectStore& store, uint64_t lock_end_unix_se
 }
 
 bool lacks_prune_space(const proto::Repository& repository, ObjectStore& store) {
-  return repository.url().starts_with(kFileScheme) &&
+  return is_directory(repository) &&
          !has_object(store, kReserveKey).value_or(true);
 }
 
@@ -208,6 +212,31 @@ Result<> check_marker(ObjectStore& store) {
                       "repeat `repository add` with --accept-empty if it has been emptied",
                       kMarkerKey);
   });
+}
+
+Result<std::optional<std::string>> read_index_object(ObjectStore& store, const std::string& key,
+                                                     uint64_t size_bytes) {
+  const auto read_bytes = [&] { return store.get_object({key, ""}, {0, size_bytes}); };
+  Result<std::string> bytes = read_bytes();
+  if (!bytes && bytes.error().code == ErrorCode::kUnavailable) {
+    if (const Result<> accessible = check_marker(store); !accessible) {
+      return tl::unexpected(bytes.error());
+    }
+    bytes = read_bytes();
+  }
+  if (bytes) {
+    return std::move(*bytes);
+  }
+  switch (bytes.error().code) {
+    case ErrorCode::kNotFound:
+      return std::nullopt;
+    case ErrorCode::kCorruption:
+      return "?";
+    case ErrorCode::kUnavailable:
+      return "";
+    default:
+      return tl::unexpected(bytes.error());
+  }
 }
 
 repository::UnreadablePredicate make_marker_predicate(ObjectStore& store) {

@@ -2,6 +2,8 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
+#include <string>
 
 #include "control/jobs.pb.h"
 #include "repository/lineage.h"
@@ -12,6 +14,8 @@ namespace steadydisk::worker {
 // An S3 repository's credentials are in `credentials_directory`/NAME.toml. No error quotes them.
 Result<std::unique_ptr<repository::ObjectStore>> open_store(
     const proto::Repository& repository, const std::filesystem::path& credentials_directory);
+
+bool is_directory(const proto::Repository& repository);
 
 // Writes the marker unless it exists, so read-only credentials suffice for an existing repository.
 // Returns true if the marker was missing.
@@ -30,6 +34,12 @@ Result<> check_lock_duration(repository::ObjectStore& store,
 Result<> reserve_prune_space(const proto::Repository& repository, repository::ObjectStore& store);
 bool lacks_prune_space(const proto::Repository& repository, repository::ObjectStore& store);
 bool release_prune_space(repository::ObjectStore& store);
+
+// The first `size_bytes` of an object of an index, or none if it is absent. Damage must prevent no
+// job, so they are empty if the object is unreadable while the marker is not, and "?" if it is
+// truncated or archived.
+Result<std::optional<std::string>> read_index_object(repository::ObjectStore& store,
+                                                     const std::string& key, uint64_t size_bytes);
 
 // True for any job while the marker is readable. `store` must outlive it.
 repository::UnreadablePredicate make_marker_predicate(repository::ObjectStore& store);

@@ -20,7 +20,11 @@ std::pair<uint64_t, uint64_t> get_age_key(const BackupHeader& header) {
 }
 
 bool is_newer_than_request(const repository::JobId& id, const proto::LineageState& state) {
-  return state.job_number_limit() != 0 && id.number >= state.job_number_limit();
+  const auto& ranges = state.newer_job_ranges();
+  return (state.job_number_limit() != 0 && id.number >= state.job_number_limit()) ||
+         std::any_of(ranges.begin(), ranges.end(), [&](const auto& range) {
+           return range.first <= id.number && id.number < range.second;
+         });
 }
 
 // The corrupt backups, and the increments that may have inherited their damage.
@@ -89,13 +93,13 @@ BackupListing omit_newer_backups(BackupListing listing, const proto::LineageStat
 std::set<uint64_t> select_removed_backups(const proto::Job& job, const proto::JobVolume& volume,
                                           const proto::LineageState& state,
                                           const BackupListing& listing, uint64_t now_unix_seconds,
-                                          uint64_t retained_job_number) {
+                                          const std::set<uint64_t>& retained_numbers) {
   std::set<uint64_t> numbers;
   for (const BackupHeader& header : list_expired_backups(job, state, listing)) {
     const bool is_restore_source = std::ranges::any_of(
         state.restore_sources(), [&](const auto& source) { return is_selected(source, header); });
     if (header.retain_until_unix_seconds <= now_unix_seconds && !is_restore_source &&
-        !is_newer_than_request(header.id, state) && header.id.number != retained_job_number &&
+        !is_newer_than_request(header.id, state) && !retained_numbers.contains(header.id.number) &&
         (header.id.number != volume.base_job_number() || job.prune().keep_count() == 0)) {
       numbers.insert(header.id.number);
     }

@@ -19,12 +19,12 @@ std::vector<repository::BackupHeader> list_counted_backups(
     const repository::BackupListing& listing);
 
 // The job numbers of the backups in `listing`, which has the lineage of `volume`, that `job`
-// removes. A keep count omits locked backups, the sources of restores and `retained_job_number`.
+// removes. A keep count omits locked backups, the sources of restores and `retained_numbers`.
 // Unless it is zero, it also omits the lineage's base.
 std::set<uint64_t> select_removed_backups(const proto::Job& job, const proto::JobVolume& volume,
                                           const proto::LineageState& state,
                                           const repository::BackupListing& listing,
                                           uint64_t now_unix_seconds,
-                                          uint64_t retained_job_number = 0);
+                                          const std::set<uint64_t>& retained_numbers = {});
 
 }  // namespace steadydisk::worker

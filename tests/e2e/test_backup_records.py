@@ -1,13 +1,17 @@
-"""The catalog's records of backups after `repository add` or a rollback."""
+"""The records of backups after `repository add`, a rollback, a repetition or a pause."""
 
+import os
 import shutil
+import signal
+import subprocess
 import time
 
 from known_issues.backup_steps import (
-    GROUP, OFFSITE, add_directory_repository, create_backup, create_database, run_backup_command,
-    start_backup_cluster, wait_for_jobs, wait_for_workers)
+    GROUP, OFFSITE, add_directory_repository, create_backup, create_database, list_backups,
+    run_backup_command, start_backup_cluster, start_with_repository, wait_for_jobs,
+    wait_for_workers)
 from known_issues.expectations import expect_success, expect_true, poll_until
-from known_issues.steps import create_volumes
+from known_issues.steps import create_volumes, start_program
 from support.cluster import BINARY, MIB, RELEASE_0_3_BINARY, wait_until
 from support.process_cluster import ProcessCluster, make_clock_environment
 
@@ -111,3 +115,59 @@ def test_verify_reports_a_group_commit_that_is_lost_after_a_prune(
 
     result = run_backup_command(cluster, "verify", check=False)
     assert result.returncode != 0 and "is not committed" in result.stderr
+
+
+def test_prune_without_names_covers_a_repository_that_was_added_again(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    path = start_with_repository(cluster)
+    name, = create_volumes(cluster, 1)
+    for snapshot in ("monday", "tuesday"):
+        create_backup(cluster, f"{name}@{snapshot}")
+    cluster.run_command("repository", "remove", "offsite")
+    add_directory_repository(cluster, path)
+    result = run_backup_command(cluster, "prune", "--keep", 1)
+
+    expect_true(len(list_backups(cluster)) == 1, f"both backups remain: {result.stdout}")
+
+
+def test_keep_count_retains_a_cut_after_the_loss_of_a_reused_member(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    start_with_repository(cluster)
+    create_volumes(cluster, 2, MIB, *GROUP)
+    create_backup(cluster, *GROUP, "monday")
+    cluster.run_command("snapshot", "create", *GROUP, "tuesday")
+    run_backup_command(cluster, "create", "disk-0@tuesday")
+    run_backup_command(cluster, "create", *GROUP, "tuesday")
+    run_backup_command(cluster, "prune", "disk-0@tuesday")
+    run_backup_command(cluster, "prune", "--keep", 1)
+
+    names = {f"{backup['volume']}@{backup['snapshot']}" for backup in list_backups(cluster)}
+    expect_true({"disk-0@monday", "disk-1@monday"} <= names, f"no cut is whole: {sorted(names)}")
+
+
+def test_paused_worker_blocks_no_first_backup(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    start_with_repository(cluster, worker_count=2)
+    create_volumes(cluster, 60)
+    cluster.run_command("snapshot", "create", "--all", "monday")
+    backup = start_program(cluster, BINARY, "--config", cluster.config_path, "backup", "create",
+                           "--all", "monday", *OFFSITE)
+    worker = cluster.processes["worker-0"]
+    while backup.poll() is None:  # Pauses the worker while it writes an entry of the index.
+        worker.send_signal(signal.SIGSTOP)
+        os.waitpid(worker.pid, os.WUNTRACED)
+        paths = [os.readlink(entry.path) for entry in os.scandir(f"/proc/{worker.pid}/fd")]
+        if any(path.endswith(".partial") and "/index/" in path
+               for path in paths):
+            break
+        worker.send_signal(signal.SIGCONT)
+        time.sleep(0.002)
+
+    try:
+        backup.wait(23)  # The paused worker's attempts time out after 15 s.
+    except subprocess.TimeoutExpired:
+        backup.kill()
+    expect_true(backup.wait() == 0, f"worker-1 has not finished: {backup.stderr.read()[-400:]}")

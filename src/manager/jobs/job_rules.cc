@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
@@ -176,6 +175,19 @@ void record_scheduled_epoch(const JobContext& context, const proto::Job& job,
   }
 }
 
+// The waiting prunes need the former offset, to recognize the backups that followed their request.
+void raise_job_number_offset(const JobContext& context, uint64_t offset,
+                             proto::LineageRecord& lineage) {
+  auto& end_ids = *lineage.mutable_former_offset_end_ids();
+  const uint64_t oldest_job_id =
+      context.queue.list_volume_jobs(lineage.volume_id()).front()->record.id();
+  for (auto next = end_ids.begin(); next != end_ids.end();) {
+    next = next->second <= oldest_job_id ? end_ids.erase(next) : std::next(next);
+  }
+  end_ids[lineage.job_number_offset()] = context.leader.state.get_next_id();
+  lineage.set_job_number_offset(std::min(offset, kMaxJobNumberOffset));
+}
+
 void update_lineage(JobContext& context, const proto::Job& job, const proto::JobVolume& volume,
                     const proto::JobResult& result) {
   const VolumeId id = volume.lineage_volume_id();
@@ -184,16 +196,14 @@ void update_lineage(JobContext& context, const proto::Job& job, const proto::Job
     return;
   }
   proto::LineageRecord lineage = *current;
-  if (result.error_code() != 0 && job.has_backup() && !job.schedule().empty() &&
-      job.volumes_size() > 1) {
+  if (result.error_code() != 0 && job.has_backup() && job.volumes_size() > 1) {
     record_failed_backup(lineage, volume.job_number());
     context.repositories.save_lineage(lineage);
   }
-  // The attempt's own objects are no sign of another catalog. A new offset would make the backups
-  // that follow a waiting prune's request count as older than it.
+  // The attempt's own objects are no sign of another catalog.
   if (const auto highest = result.highest_job_numbers().find(volume.lineage());
       highest != result.highest_job_numbers().end() && highest->second > volume.job_number()) {
-    lineage.set_job_number_offset(std::min(highest->second, kMaxJobNumberOffset));
+    raise_job_number_offset(context, highest->second, lineage);
     restart_tracking(lineage, context.leader.get_unix_seconds());
     context.repositories.save_lineage(lineage);
   }
@@ -370,13 +380,30 @@ void prepare_initialization(const JobContext& context, const proto::Job& job,
   if (!repository) {
     return;
   }
-  for (const auto& [volume_id, lineage] : std::views::reverse((*repository)->lineages)) {
-    if (assignment.lineages_size() < kMaxSampledLineageCount &&
-        get_oldest_expected_job(lineage) != 0) {
-      (*assignment.mutable_lineages())[lineage.name()] =
-          make_lineage_state(lineage, context.leader.get_unix_seconds());
+  std::multimap<uint64_t, const proto::LineageRecord*> lineages;  // By oldest expected job.
+  for (const auto& [volume_id, lineage] : (*repository)->lineages) {
+    if (const uint64_t number = get_oldest_expected_job(lineage); number != 0) {
+      lineages.emplace(number, &lineage);
     }
   }
+  for (const auto& [number, lineage] : lineages) {
+    if (assignment.lineages_size() < kMaxSampledLineageCount) {
+      (*assignment.mutable_lineages())[lineage->name()] =
+          make_lineage_state(*lineage, context.leader.get_unix_seconds());
+    }
+  }
+}
+
+void cancel_job(JobContext& context, JobEntry& entry, const std::string& message) {
+  const Error error{ErrorCode::kFailedPrecondition, message};
+  if (entry.record.attempt_id() != 0) {
+    proto::JobResult result;
+    set_job_error(result, error);
+    for (const proto::JobVolume& volume : entry.record.job().volumes()) {
+      update_lineage(context, entry.record.job(), volume, result);
+    }
+  }
+  context.queue.fail_job(entry, error);
 }
 
 void finish_attempt(JobContext& context, JobEntry& entry, proto::JobResult result) {

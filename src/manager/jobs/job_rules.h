@@ -15,10 +15,13 @@ void submit_job(JobContext& context, proto::Job job, uint64_t batch_id);
 // has. An error ends the job.
 Result<> prepare_attempt(JobContext& context, proto::JobRecord& record,
                          proto::JobAssignment& assignment);
-// Adds the oldest lineages, by which the worker recognizes that a known repository has been
-// emptied.
+// Adds the lineages that expect the oldest objects, by which the worker recognizes that a known
+// repository has been emptied.
 void prepare_initialization(const JobContext& context, const proto::Job& job,
                             proto::JobAssignment& assignment);
+
+// Records its running attempt as failed. Destroys `entry`.
+void cancel_job(JobContext& context, JobEntry& entry, const std::string& message);
 
 // Updates the lineages, and then finishes the job or schedules its next attempt.
 void finish_attempt(JobContext& context, JobEntry& entry, proto::JobResult result);

@@ -63,19 +63,15 @@ void record_prune(proto::LineageRecord& lineage, uint64_t job_number,
   // A tombstone without a gap names no backup, so the lineage's directory may then be removed.
   lineage.set_prune_job_number(pruned.is_empty() ? 0 : job_number);
   lineage.set_is_empty(pruned.is_empty());
-  lineage.clear_failed_job_numbers();
+  erase_numbers(*lineage.mutable_failed_job_numbers(), [&](uint64_t number) {
+    return std::ranges::count(pruned.remaining_failed_job_numbers(), number) == 0;
+  });
   erase_numbers(*lineage.mutable_backup_job_numbers(), [&](uint64_t number) {
     return (pruned.is_empty() || number >= pruned.first_job_number()) && number < job_number;
   });
   erase_numbers(*lineage.mutable_corrupt_job_numbers(), [&](uint64_t number) {
     return std::ranges::count(pruned.pruned_corrupt_job_numbers(), number) > 0;
   });
-}
-
-uint64_t get_oldest_expected_job(const proto::LineageRecord& lineage) {
-  return lineage.prune_job_number() != 0 || lineage.backup_job_numbers().empty()
-             ? lineage.prune_job_number()
-             : lineage.backup_job_numbers(0);
 }
 
 proto::LineageState make_lineage_state(const proto::LineageRecord& lineage, int64_t unix_seconds) {

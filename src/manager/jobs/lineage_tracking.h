@@ -20,9 +20,6 @@ void record_corrupt_backup(proto::LineageRecord& lineage, uint64_t job_number);
 void record_prune(proto::LineageRecord& lineage, uint64_t job_number,
                   const proto::JobResult::PrunedLineage& pruned);
 
-// The job number of the oldest expected object, or zero.
-uint64_t get_oldest_expected_job(const proto::LineageRecord& lineage);
-
 proto::LineageState make_lineage_state(const proto::LineageRecord& lineage, int64_t unix_seconds);
 
 }  // namespace steadydisk

@@ -54,6 +54,26 @@ void clear_selected_bases(JobContext& context, const proto::JobRecord& record) {
   }
 }
 
+// Adopts the lineages in `page`, and adds their prunes to the batch. Returns their count.
+int add_found_lineages(JobContext& context, const proto::JobRecord& record,
+                       const proto::BackupPage& page) {
+  int count = 0;
+  for (const proto::BackupInfo& backup : page.backups()) {
+    // A later attempt would not report the lineage again, so both are saved with the batch.
+    context.leader.state.get_writer().reserve_changes(4);
+    if (const VolumeId id = context.repositories.adopt_lineage(record.job().repository(), backup);
+        id != 0) {
+      proto::Job job = record.job();
+      proto::JobVolume& volume = *job.add_volumes();
+      volume.set_name(backup.volume());
+      volume.set_lineage_volume_id(id);
+      context.queue.add_job(std::move(job), record.batch_id(), record.deadline_unix_seconds());
+      ++count;
+    }
+  }
+  return count;
+}
+
 }  // namespace
 
 void prepare_prune_stage(const JobContext& context, proto::JobRecord& record,
@@ -66,6 +86,11 @@ void prepare_prune_stage(const JobContext& context, proto::JobRecord& record,
     proto::LineageState& state = (*assignment.mutable_lineages())[lineage.name()] =
         make_lineage_state(lineage, context.leader.get_unix_seconds());
     state.set_job_number_limit(lineage.job_number_offset() + record.id());
+    for (const auto& [offset, end_id] : lineage.former_offset_end_ids()) {
+      if (record.id() < end_id) {
+        (*state.mutable_newer_job_ranges())[offset + record.id()] = offset + end_id;
+      }
+    }
     add_uncounted_jobs(context.repositories.get_entries().at(job.repository()), lineage, state);
     for (const JobEntry* restore : context.queue.list_restores(lineage.volume())) {
       if (restore->record.job().repository() == job.repository()) {
@@ -73,6 +98,12 @@ void prepare_prune_stage(const JobContext& context, proto::JobRecord& record,
       }
     }
     append_selection_input(state, input);
+  }
+  if (job.volumes().empty()) {
+    for (const auto& [id, lineage] :
+         context.repositories.get_entries().at(job.repository()).lineages) {
+      assignment.add_known_volume_ids(id);
+    }
   }
   const uint64_t input_hash = compute_hash(std::as_bytes(std::span(input)));
   if (job.prune().has_keep_count() && input_hash != record.selection_input_hash()) {
@@ -95,6 +126,10 @@ bool advance_prune_stage(JobContext& context, proto::JobRecord& record, proto::J
     *record.mutable_prune_selection() = result.prune_selection();
     clear_selected_bases(context, record);
     return true;
+  }
+  if (record.job().volumes().empty()) {
+    return add_found_lineages(context, record, result.page()) > 0 &&
+           result.page().backups_size() >= kMaxReportedLineageCount;
   }
   add_totals(record.earlier_totals(), *result.mutable_totals());
   if (!record.prune_selection().is_truncated()) {

@@ -123,16 +123,23 @@ void RepositoryTable::add_lineage(const std::string& repository,
   create_lineage(repository, volume.name(), volume.id());
 }
 
+VolumeId RepositoryTable::adopt_lineage(const std::string& repository,
+                                        const proto::BackupInfo& backup) {
+  const std::string name = split_backup_id(backup.id()).first;
+  const VolumeId volume_id = get_lineage_volume_id(name);
+  if (!entries_.contains(repository) || volume_id == 0 ||
+      name != make_lineage_name(backup.volume(), context_.state.get_cluster_id(), volume_id) ||
+      find_lineage(repository, volume_id) != nullptr) {
+    return 0;
+  }
+  create_lineage(repository, backup.volume(), volume_id);
+  return volume_id;
+}
+
 void RepositoryTable::adopt_lineages(const std::string& repository, const proto::BackupPage& page) {
   for (const auto* backups : {&page.backups(), &page.unusable_backups()}) {
     for (const proto::BackupInfo& backup : *backups) {
-      const std::string name = split_backup_id(backup.id()).first;
-      const VolumeId volume_id = get_lineage_volume_id(name);
-      if (entries_.contains(repository) && volume_id != 0 &&
-          name == make_lineage_name(backup.volume(), context_.state.get_cluster_id(), volume_id) &&
-          find_lineage(repository, volume_id) == nullptr) {
-        create_lineage(repository, backup.volume(), volume_id);
-      }
+      adopt_lineage(repository, backup);
     }
   }
 }

@@ -38,6 +38,8 @@ class RepositoryTable {
   // Adds the listed lineages of this cluster whose records have been lost, so that they can be
   // pruned.
   void adopt_lineages(const std::string& repository, const proto::BackupPage& page);
+  // Returns the volume id of the added lineage, or zero.
+  VolumeId adopt_lineage(const std::string& repository, const proto::BackupInfo& backup);
 
   const proto::LineageRecord* find_lineage(const std::string& repository, VolumeId volume_id) const;
   // True if the next backup to some repository would send the changes since `snapshot`.

@@ -159,6 +159,15 @@ Jobs plan_verifications(const proto::StartJobs::Verifications& request) {
   return jobs;
 }
 
+void apply_prune_selection(const proto::StartJobs::Prunes& request,
+                           const proto::BackupSelection& selection, proto::PruneJob& prune) {
+  if (!selection.snapshot().empty() || !selection.id().empty()) {
+    *prune.add_removals() = selection;
+  } else if (request.has_keep_count()) {
+    prune.set_keep_count(request.keep_count());
+  }
+}
+
 Result<Jobs> plan_prunes(const RepositoryTable::Entry& repository,
                          const proto::StartJobs::Prunes& request) {
   // By the volume's name, by "LINEAGE/", with which a backup's id starts, and by "" for all.
@@ -206,16 +215,12 @@ Result<Jobs> plan_prunes(const RepositoryTable::Entry& repository,
         volume.set_name(lineage.volume());
         volume.set_lineage_volume_id(lineage.volume_id());
       }
-      proto::PruneJob& prune = *jobs[index->second].mutable_prune();
-      if (!selection.snapshot().empty() || !id.empty()) {
-        *prune.add_removals() = selection;
-      } else if (request.has_keep_count()) {
-        prune.set_keep_count(request.keep_count());
-      }
+      apply_prune_selection(request, selection, *jobs[index->second].mutable_prune());
     }
   }
   if (selects_all) {
-    jobs.emplace_back().mutable_prune();
+    // Such a selection is the request's only one.
+    apply_prune_selection(request, request.selections(0), *jobs.emplace_back().mutable_prune());
   }
   return jobs;
 }

@@ -147,16 +147,16 @@ class SubmitTask final : public AdminTask {
   bool is_sealing_ = false;
 };
 
-void cancel_selected_jobs(JobQueue& queue,
+void cancel_selected_jobs(JobContext& context,
                           absl::FunctionRef<bool(const proto::JobRecord&)> is_selected) {
   std::vector<uint64_t> ids;
-  for (const auto& [id, entry] : queue.get_jobs()) {
+  for (const auto& [id, entry] : context.queue.get_jobs()) {
     if (is_selected(entry.record)) {
       ids.push_back(id);
     }
   }
   for (const uint64_t id : ids) {
-    queue.fail_job(*queue.find_job(id), {ErrorCode::kFailedPrecondition, "it was cancelled"});
+    cancel_job(context, *context.queue.find_job(id), "it was cancelled");
   }
 }
 
@@ -186,7 +186,7 @@ Result<> remove_repository(const AdminContext& context, const proto::AdminReques
                         name, entry.record.batch_id());
     }
   }
-  cancel_selected_jobs(context.jobs->queue, [&](const proto::JobRecord& record) {
+  cancel_selected_jobs(*context.jobs, [&](const proto::JobRecord& record) {
     return record.job().repository() == name;
   });
   context.state.add_deletion(request.request_id());
@@ -292,7 +292,7 @@ Result<> cancel_jobs(const AdminContext& context, uint64_t batch_id, proto::Admi
   if (batch_id == 0) {
     return make_error(ErrorCode::kInvalidArgument, "batch_id=0 names no batch");
   }
-  cancel_selected_jobs(context.jobs->queue, [&](const proto::JobRecord& record) {
+  cancel_selected_jobs(*context.jobs, [&](const proto::JobRecord& record) {
     return record.batch_id() == batch_id;
   });
   return fill_job_listing(context, batch_id, reply);

@@ -8,6 +8,7 @@
 #include "catalog/record_limits.h"
 #include "control/job_description.h"
 #include "control/standby_rules.h"
+#include "manager/jobs/job_rules.h"
 #include "manager/jobs/job_context.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
@@ -119,8 +120,7 @@ void cancel_backups(const AdminContext& context, const proto::Standby& standby) 
     for (JobEntry* entry : context.jobs->queue.list_volume_jobs(id)) {
       if (entry->record.job().has_backup() &&
           entry->record.job().repository() == standby.repository()) {
-        context.jobs->queue.fail_job(
-            *entry, {ErrorCode::kFailedPrecondition, "it was cancelled by `standby demote`"});
+        cancel_job(*context.jobs, *entry, "it was cancelled by `standby demote`");
       }
     }
   }

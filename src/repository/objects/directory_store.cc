@@ -75,7 +75,7 @@ class DirectoryStore final : public ObjectStore {
   Result<> write_file(const std::string& key, std::string_view contents) const {
     const Result<PartialFile> file =
         validate_key(key).and_then([&] { return create_parent_directories(key); }).and_then([&] {
-          return PartialFile::open_file(root_ / key, /*keeps_contents=*/false);
+          return PartialFile::open_shared_file(root_ / key);
         });
     if (!file) {
       return tl::unexpected(file.error());

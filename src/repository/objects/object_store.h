@@ -45,7 +45,8 @@ class ObjectStore {
   virtual Result<> put_object(const std::string& key, std::string_view contents,
                               uint64_t retain_until_unix_seconds) = 0;
 
-  // Returns exactly the nonempty range `bytes`, or kCorruption if the object ends before its end.
+  // Returns exactly the nonempty range `bytes`, or kCorruption if the object ends before its end
+  // or is archived.
   virtual Result<std::string> get_object(const ObjectId& id, Interval bytes) = 0;
 
   // Every version of every valid key that starts with `prefix`, sorted by key and then from the

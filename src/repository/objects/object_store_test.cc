@@ -4,6 +4,7 @@
 #include <ctime>
 #include <random>
 
+#include "posix/partial_file.h"
 #include "repository/objects/s3_xml.h"
 #include "repository/objects/store_fixture.h"
 
@@ -169,6 +170,15 @@ TEST(DirectoryStoreTest, ListsWhatItHasWrittenThroughALink) {
   EXPECT_THAT(list_keys(*store, "a/"), ElementsAre("a/first/1", "a/second/1"));
   std::filesystem::create_directory_symlink("absent", directory.get_path() / "a/third");
   EXPECT_TRUE(is_error(store->list_objects("a/"), ErrorCode::kFailedPrecondition, "third"));
+}
+
+TEST(DirectoryStoreTest, PausedWriterNeitherBlocksNorReplacesAnObject) {
+  const TemporaryDirectory directory;
+  const auto store = make_directory_store(directory.get_path());
+  const PartialFile paused = get_value(PartialFile::open_shared_file(directory.get_path() / "a"));
+  ASSERT_TRUE(is_success(store->put_object("a", "x", 0)));
+  EXPECT_FALSE(paused.publish_file());
+  EXPECT_EQ(get_value(store->get_object({"a"}, {0, 1})), "x");
 }
 
 TEST(DirectoryStoreTest, IgnoresSpecialFilesAndNeverOverwrites) {

@@ -104,6 +104,10 @@ ErrorCode classify_reply(long status, const S3Error& error) {
       error.code == "IncompleteBody" || error.code == "BadDigest") {
     return ErrorCode::kUnavailable;
   }
+  // An archived object stays unreadable, although the credentials permit the read.
+  if (error.code == kArchivedErrorCode) {
+    return ErrorCode::kCorruption;
+  }
   // MinIO reports an object lock with status 400.
   if (status == 401 || status == 403 || absl::StrContains(error.message, "WORM protected")) {
     return ErrorCode::kPermissionDenied;

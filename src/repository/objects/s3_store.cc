@@ -33,6 +33,10 @@ class S3Store final : public ObjectStore {
         id, {.method = "GET",
              .headers = {fmt::format("Range: bytes={}-{}", bytes.begin, bytes.end - 1)},
              .max_reply_bytes = size_bytes});
+    if (!body && absl::StrContains(body.error().message, kArchivedErrorCode)) {
+      return make_error(body.error().code, "{}{} is in an archive storage class: {}", key_prefix_,
+                        id.key, body.error().message);
+    }
     if (body ? body->size() < size_bytes : body.error().code == ErrorCode::kCorruption) {
       return make_error(ErrorCode::kCorruption, "{}{} is truncated: it ends before offset={}",
                         key_prefix_, id.key, bytes.end);

@@ -7,6 +7,8 @@
 // The XML documents of S3. The parsers are safe on arbitrary input.
 namespace steadydisk::repository {
 
+inline constexpr const char* kArchivedErrorCode = "InvalidObjectState";
+
 struct VersionPage {
   std::vector<ObjectInfo> versions;       // In the server's order: a key's newest version first.
   std::vector<std::string> deleted_keys;  // Whose newest version is a delete marker.
