@@ -37,6 +37,14 @@ std::string get_lineage_cluster(const std::string& lineage) {
   return first_parts.second;
 }
 
+bool is_cluster_lineage(const std::string& lineage, uint64_t cluster_id) {
+  return get_lineage_cluster(lineage) == format_lineage_cluster(cluster_id);
+}
+
+uint64_t hash_lineage_name(const std::string& lineage) {
+  return compute_hash(std::as_bytes(std::span(lineage)));
+}
+
 uint64_t get_lineage_volume_id(const std::string& lineage) {
   uint64_t id = 0;
   return absl::SimpleHexAtoi(lineage.substr(lineage.rfind('-') + 1), &id) ? id : 0;

@@ -29,6 +29,8 @@ std::string make_lineage_name(const std::string& volume_name, uint64_t cluster_i
 // The part of a lineage's name that identifies its cluster.
 std::string format_lineage_cluster(uint64_t cluster_id);
 std::string get_lineage_cluster(const std::string& lineage);
+bool is_cluster_lineage(const std::string& lineage, uint64_t cluster_id);
+uint64_t hash_lineage_name(const std::string& lineage);
 // Zero if the name is malformed.
 uint64_t get_lineage_volume_id(const std::string& lineage);
 // The ids of the selected backups start with it. `shard` counts only if is_sharded(selection).

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "control/job_description.h"
 #include "manager/jobs/lineage_tracking.h"
 #include "manager/manager_fixture.h"
 #include "manager/worker_fake.h"
@@ -517,6 +518,56 @@ TEST_F(JobTest, PruneLearnsOfTheFailedAndCancelledAttemptsOfAManualGroupBackup) 
   worker_.finish_attempt(prune.attempt_id(), result);
   start_prune("selections { volume: 'v0' }");
   EXPECT_THAT(get_state(wait_for_assignment()).failed_job_numbers(), ElementsAre(failed_id));
+}
+
+TEST_F(JobTest, ScheduledGroupBackupContinuesWithoutADeletedSnapshot) {
+  worker_.slot_count = 0;
+  ASSERT_EQ(get_failure("set_consistency_group { names: 'v0' names: 'v1' consistency_group: 'g' }"),
+            "");
+  world_.run_for(2s);
+  ASSERT_EQ(get_failure("change_schedules { set_schedule { name: 's' consistency_group: 'g' "
+                        "interval_seconds: 60 keep_count: 1 repository: 'r' "
+                        "backup_keep_count: 1 } }"),
+            "");
+  proto::JobListing listing;
+  while (listing.jobs().empty()) {
+    world_.run_for(1s);
+    listing = run_request("list_jobs {}").job_listing();
+  }
+  const std::string subject = listing.jobs(0).subject();
+  const std::string snapshot = subject.substr(3, subject.find(' ') - 3);
+  ASSERT_EQ(get_failure("delete_snapshots { names { volume: 'v0' snapshot: '" + snapshot +
+                        "' } is_forced: true }"),
+            "");
+  worker_.slot_count = 2;
+  const proto::Job job = wait_for_attempt().second;
+  EXPECT_EQ(format_job_subject(job), "v1@" + snapshot);
+  EXPECT_EQ(job.backup().group_volume_count(), 2);
+}
+
+TEST_F(JobTest, LineageOfAFormerVolumeNameIsAdoptedOnceAndPruned) {
+  start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+  const auto [attempt_id, backup] = wait_for_attempt();
+  worker_.finish_attempt(attempt_id);
+  const std::string current = backup.volumes(0).lineage();
+  const std::string former = make_lineage_prefix("old") + current.substr(current.find('-') + 1);
+  proto::JobResult result;
+  for (const char* number : {"/1", "/2"}) {
+    proto::BackupInfo& info = *result.mutable_page()->add_backups();
+    info.set_id(former + number);
+    info.set_volume("old");
+  }
+  worker_.slot_count = 1;
+  world_.run_for(2s);
+  const uint64_t batch_id = start_prune("selections {} keep_count: 3");
+  finish_removal(wait_for_assignment());
+  const proto::JobAssignment discovery = wait_for_assignment();
+  EXPECT_THAT(discovery.known_lineage_hashes(), ElementsAre(hash_lineage_name(current)));
+  worker_.finish_attempt(discovery.attempt_id(), result);
+  const proto::Job prune = wait_for_attempt().second;
+  EXPECT_EQ(prune.volumes().at(0).lineage(), former);
+  EXPECT_EQ(prune.prune().keep_count(), 3);
+  EXPECT_EQ(get_batch(batch_id).job_count(), 3);
 }
 
 TEST_F(JobTest, TruncatedSelectionIsContinued) {

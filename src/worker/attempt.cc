@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <string>
 
 #include "control/job_description.h"
 #include "repository/format/markers.h"
 #include "repository/lineage.h"
+#include "worker/damage_marks.h"
 #include "worker/lineage_index.h"
 #include "worker/repository_access.h"
 #include "worker/shared_damage.h"
@@ -138,6 +141,28 @@ void report_highest_job_numbers(Attempt& attempt) {
   }
 }
 
+// A prune's damage is evident from a listing, or has a mark. Another cluster's readers write nothing.
+void mark_damage(Attempt& attempt) {
+  if (attempt.get_job().has_prune()) {
+    return;
+  }
+  std::map<std::string, std::set<uint64_t>> numbers;  // By lineage.
+  for (const std::string& id : attempt.result.damaged_backup_ids()) {
+    if (const auto [name, number] = split_backup_id(id);
+        is_cluster_lineage(name, attempt.assignment.cluster_id())) {
+      numbers[name].insert(number);
+    }
+  }
+  for (const auto& [name, damaged_numbers] : numbers) {
+    if (const Result<> marked = mark_damaged_backups(attempt.store, name, damaged_numbers);
+        !marked) {
+      attempt.add_warning(
+          fmt::format("only the catalog records the damage: {}", marked.error().message));
+      return;
+    }
+  }
+}
+
 Result<> run_checked_job(Attempt& attempt) {
   Result<> result =
       attempt.get_job().has_initialize() ? check_mounted(attempt) : check_marker(attempt.store);
@@ -155,6 +180,7 @@ Result<> run_checked_job(Attempt& attempt) {
   } else if (!result) {
     report_unreadable_pack(attempt, result.error());
   }
+  mark_damage(attempt);
   return result;
 }
 

@@ -12,6 +12,7 @@
 #include "repository/memory_store_fake.h"
 #include "repository/prune.h"
 #include "worker/backup_index.h"
+#include "worker/damage_marks.h"
 #include "worker/lineage_index.h"
 #include "worker/repository_access.h"
 
@@ -484,7 +485,7 @@ TEST_F(AttemptTest, IndexedBackupThatEveryListingOmitsStopsPrunesAndListings) {
     for (int count = 0; count < 2; ++count) {
       ASSERT_EQ(start_backup(next_job_number_).error(), "");
     }
-    store_.objects.at("lineages/" + lineage_ + "/backups-0").clear();
+    store_.objects.at("backups/" + lineage_ + "/slot-0").clear();
     for (const auto stage : {proto::JobAssignment::SELECT, proto::JobAssignment::REMOVE}) {
       assign_prune(stage);
       EXPECT_THAT(run_attempt().error(), HasSubstr("has omitted " + get_manifest_key(number)));
@@ -540,6 +541,32 @@ TEST_F(AttemptTest, KeepCountRetainsAWholeCutBehindACommitWithoutItsReusedMember
   assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
   EXPECT_THAT(run_attempt().prune_selection().lineages().at(lineage_).numbers(),
               ElementsAre(1, 2, 3));
+
+  // So it does behind a backup of only this volume, but not once the other member is damaged.
+  auto request = repository::make_request({lineage_, 6}, 0, 2);
+  request.header.snapshot.epoch = 6;
+  request.header.snapshot.group_volume_count = 2;
+  ASSERT_TRUE(write_image(store_, request, {}, {9, 9}));
+  EXPECT_THAT(run_attempt().prune_selection().lineages().at(lineage_).numbers(),
+              ElementsAre(1, 2, 3, 5));
+  ASSERT_TRUE(mark_damaged_backups(store_, peer, {4}));
+  EXPECT_THAT(run_attempt().prune_selection().lineages().at(lineage_).numbers(),
+              ElementsAre(1, 2, 3, 4, 5));
+}
+
+TEST_F(AttemptTest, DamageOutlastsTheCatalogUntilItsBackupIsPruned) {
+  assignment_.set_cluster_id(1);
+  store_.objects.at(format_object_key({{lineage_, 3}, repository::ObjectKind::kPack})).front() ^= 1;
+  ASSERT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/3"));
+  assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
+  const proto::JobResult result = run_attempt();
+  EXPECT_THAT(result.prune_selection().lineages().at(lineage_).numbers(), ElementsAre(1));
+  EXPECT_THAT(result.damaged_backup_ids(), ElementsAre(lineage_ + "/3"));
+
+  assign_prune(proto::JobAssignment::REMOVE);
+  get_state().add_removed_job_numbers(3);
+  ASSERT_EQ(run_attempt().error(), "");
+  EXPECT_THAT(store_.list_objects("backups/").value(), IsEmpty());
 }
 
 TEST_F(AttemptTest, PruneOmitsTheNewerBackupsOfAFormerOffset) {
@@ -598,7 +625,7 @@ TEST_F(AttemptTest, PruneWithoutVolumesReportsOnlyTheUnknownLineagesOfItsCluster
   assignment_.set_cluster_id(1);
   EXPECT_THAT(run_attempt().page().backups(),
               ElementsAre(testing::Property(&proto::BackupInfo::volume, "disk")));
-  assignment_.add_known_volume_ids(1);
+  assignment_.add_known_lineage_hashes(hash_lineage_name(lineage_));
   EXPECT_THAT(run_attempt().page().backups(), IsEmpty());
 }
 

@@ -26,7 +26,7 @@ constexpr size_t kMaxEnvelopeBytes = 64 << 20;
 constexpr size_t kMaxDeletedVersionCount = 2;
 
 std::string make_slot_key(const std::string& name, size_t slot) {
-  return fmt::format("{}{}/backups-{}", repository::kLineagePrefix, name, slot);
+  return fmt::format("backups/{}/slot-{}", name, slot);
 }
 
 std::string encode_slot(const std::string& key, const JobNumbers& numbers) {

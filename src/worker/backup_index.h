@@ -7,7 +7,7 @@
 #include "repository/lineage.h"
 
 // Shows without a listing which backups a lineage may have:
-//   lineages/LINEAGE/backups-SLOT    Job numbers. Each backup replaces the older of two slots.
+//   backups/LINEAGE/slot-SLOT    Job numbers. Each backup replaces the older of two slots.
 // A number counts only if a read finds its manifest, so an outdated or damaged slot fails no job.
 // Release 0.3.0 ignores them. Every function blocks.
 namespace steadydisk::worker {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "repository/group_commit.h"
+#include "worker/damage_marks.h"
 
 namespace steadydisk::worker {
 
@@ -11,12 +12,6 @@ Result<std::set<uint64_t>> CutChecker::find_restorable_backups(
   std::set<uint64_t> numbers;
   uint32_t group_volume_count = 0;  // Of the first result.
   for (const repository::BackupHeader& header : backups) {
-    if (header.group_commit_id.empty()) {
-      if (numbers.empty()) {
-        return std::set{header.id.number};
-      }
-      continue;
-    }
     if (!results_.contains(header.group_commit_id)) {
       results_.emplace(header.group_commit_id, check_other_members(header));
     }
@@ -29,7 +24,7 @@ Result<std::set<uint64_t>> CutChecker::find_restorable_backups(
       numbers.insert(header.id.number);
       group_volume_count = header.snapshot.group_volume_count;
     }
-    // A commit of release 0.3.0 omits the members whose backups it has reused.
+    // A job can name only some volumes, and release 0.3.0 omits those whose backups it reuses.
     if (member_count && *member_count >= group_volume_count) {
       numbers.insert(header.id.number);
       break;
@@ -46,10 +41,19 @@ Result<> CutChecker::check_member(const repository::JobId& member) {
     }
     lineages_.emplace(member.lineage, std::move(*lineage));
   }
-  return lineages_.at(member.lineage).read_complete_manifest(member.number).map([](const auto&) {});
+  return lineages_.at(member.lineage).read_complete_manifest(member.number)
+      .and_then([&](const auto&) { return has_damage_mark(*store_, member); })
+      .and_then([&](bool is_damaged) {
+        return is_damaged ? make_error(ErrorCode::kCorruption, "backup={} is damaged",
+                                       repository::format_job_id(member))
+                          : Result<>();
+      });
 }
 
 Result<size_t> CutChecker::check_other_members(const repository::BackupHeader& header) {
+  if (header.group_commit_id.empty()) {
+    return 1;
+  }
   return repository::read_group_commit(*store_, header.group_commit_id)
       .and_then([&](const repository::GroupCommit& commit) {
         Result<> result;

@@ -1,6 +1,5 @@
 #include "worker/lineage_discovery.h"
 
-#include <algorithm>
 #include <optional>
 #include <set>
 #include <string>
@@ -38,14 +37,13 @@ Result<> report_lineage(Attempt& attempt, const repository::Lineage& lineage) {
 
 Result<> report_unknown_lineages(Attempt& attempt) {
   const proto::JobAssignment& assignment = attempt.assignment;
-  const std::set<uint64_t> known_ids(assignment.known_volume_ids().begin(),
-                                     assignment.known_volume_ids().end());
-  const std::string cluster_prefix = format_lineage_cluster(assignment.cluster_id()) + "-";
+  const std::set<uint64_t> known_hashes(assignment.known_lineage_hashes().begin(),
+                                        assignment.known_lineage_hashes().end());
   const auto is_unknown_manifest = [&](const repository::ObjectInfo& object) {
     const std::optional<repository::ObjectName> name = repository::parse_object_key(object.id.key);
     return name && name->kind == repository::ObjectKind::kManifest &&
-           name->job.lineage.find("-" + cluster_prefix) == make_lineage_prefix("").size() - 1 &&
-           !known_ids.contains(get_lineage_volume_id(name->job.lineage));
+           is_cluster_lineage(name->job.lineage, assignment.cluster_id()) &&
+           !known_hashes.contains(hash_lineage_name(name->job.lineage));
   };
   for (uint32_t shard = 0; assignment.cluster_id() != 0 && shard < kShardCount; ++shard) {
     const auto objects = attempt.report_progress(shard, kShardCount, 0, 1).and_then([&] {

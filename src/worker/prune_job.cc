@@ -12,6 +12,7 @@
 #include "worker/backup_index.h"
 #include "worker/backup_selection.h"
 #include "worker/cut_checker.h"
+#include "worker/damage_marks.h"
 #include "worker/lineage_discovery.h"
 #include "worker/repository_access.h"
 #include "worker/retention.h"
@@ -85,10 +86,29 @@ Result<std::set<uint64_t>> find_retained_backups(const proto::Job& job,
                                                          : checker.find_restorable_backups(counted);
 }
 
+// Adds the marked backups that the catalog has lost, and reports them to the manager.
+Result<> add_damaged_backups(Attempt& attempt, const std::string& lineage,
+                             const BackupListing& listing, proto::LineageState& state) {
+  return list_damaged_backups(attempt.store, lineage).map([&](std::set<uint64_t> numbers) {
+    for (const uint64_t number : state.corrupt_job_numbers()) {
+      numbers.erase(number);
+    }
+    for (const repository::BackupHeader& header : listing.backups) {
+      if (numbers.contains(header.id.number)) {
+        state.add_corrupt_job_numbers(header.id.number);
+        attempt.result.add_damaged_backup_ids(repository::format_job_id(header.id));
+      }
+    }
+  });
+}
+
 Result<> add_listed_backups(Attempt& attempt, const proto::JobVolume& volume,
                             const BackupListing& listing, CutChecker& checker,
                             std::set<uint64_t>& numbers) {
-  const proto::LineageState& state = attempt.get_lineage_state(volume.lineage());
+  proto::LineageState state = attempt.get_lineage_state(volume.lineage());
+  if (Result<> added = add_damaged_backups(attempt, volume.lineage(), listing, state); !added) {
+    return added;
+  }
   const BackupListing older = omit_newer_backups(listing, state);
   for (const proto::BackupSelection& removal : attempt.get_job().prune().removals()) {
     if (Result<> unambiguous = check_single_snapshot(older, removal); !unambiguous) {
@@ -294,7 +314,9 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
     return repository::prune_lineage(attempt.store, {volume.lineage(), volume.job_number()},
                                      removal.job_numbers, attempt.start_unix_seconds, options)
         .and_then([&](repository::PruneSummary summary) {
-          return add_confirmations(attempt, volume, summary).map([&] {
+          return add_confirmations(attempt, volume, summary).and_then([&] {
+            return delete_damage_marks(attempt.store, volume.lineage(), summary.pruned_jobs);
+          }).map([&] {
             proto::JobTotals& totals = *attempt.result.mutable_totals();
             totals.set_backup_count(totals.backup_count() + removal.job_numbers.size());
             commit_ids.merge(summary.group_commit_ids);

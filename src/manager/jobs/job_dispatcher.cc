@@ -257,7 +257,7 @@ bool JobDispatcher::assign_job(JobEntry& entry, ConnectionId id, const Worker& w
     *assignment.mutable_repository() =
         context_.repositories.get_entries().at(job.repository()).record;
   } else {
-    context_.queue.fail_job(entry, prepared.error());
+    fail_unprepared_job(context_, entry, prepared.error());
     return false;
   }
   // Release 0.3.0 would return such a base as its result, even if a schedule will prune it.

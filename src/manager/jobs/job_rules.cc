@@ -374,6 +374,29 @@ Result<> prepare_attempt(JobContext& context, proto::JobRecord& record,
       });
 }
 
+void fail_unprepared_job(JobContext& context, JobEntry& entry, const Error& error) {
+  const proto::Job& job = entry.record.job();
+  if (job.has_backup() && find_job_schedule(context, job) != nullptr) {
+    const std::string warning =
+        fmt::format("schedule '{}' has skipped a backup: {}", job.schedule(), error.message);
+    spdlog::warn("{}", warning);
+    proto::Job remainder = job;
+    remainder.clear_volumes();
+    for (const proto::JobVolume& volume : job.volumes()) {
+      if (find_snapshot(context, volume.lineage_volume_id(), volume.snapshot(),
+                        volume.identity()) != nullptr) {
+        *remainder.add_volumes() = volume;
+      }
+    }
+    if (!remainder.volumes().empty() && remainder.volumes_size() < job.volumes_size()) {
+      context.queue
+          .add_job(std::move(remainder), /*batch_id=*/0, entry.record.deadline_unix_seconds())
+          .warning = warning;
+    }
+  }
+  context.queue.fail_job(entry, error);
+}
+
 void prepare_initialization(const JobContext& context, const proto::Job& job,
                             proto::JobAssignment& assignment) {
   const auto repository = context.repositories.find_repository(job.repository());

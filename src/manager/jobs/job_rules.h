@@ -15,6 +15,9 @@ void submit_job(JobContext& context, proto::Job job, uint64_t batch_id);
 // has. An error ends the job.
 Result<> prepare_attempt(JobContext& context, proto::JobRecord& record,
                          proto::JobAssignment& assignment);
+// For an error of prepare_attempt(). A schedule's group continues with the volumes that still have
+// their snapshot, as it would have if the deletion had preceded the job. Destroys `entry`.
+void fail_unprepared_job(JobContext& context, JobEntry& entry, const Error& error);
 // Adds the lineages that expect the oldest objects, by which the worker recognizes that a known
 // repository has been emptied.
 void prepare_initialization(const JobContext& context, const proto::Job& job,

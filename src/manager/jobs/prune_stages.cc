@@ -102,7 +102,7 @@ void prepare_prune_stage(const JobContext& context, proto::JobRecord& record,
   if (job.volumes().empty()) {
     for (const auto& [id, lineage] :
          context.repositories.get_entries().at(job.repository()).lineages) {
-      assignment.add_known_volume_ids(id);
+      assignment.add_known_lineage_hashes(hash_lineage_name(lineage.name()));
     }
   }
   const uint64_t input_hash = compute_hash(std::as_bytes(std::span(input)));

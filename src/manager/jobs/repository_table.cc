@@ -115,25 +115,41 @@ void RepositoryTable::resume_pruning(const std::string& name) {
 
 void RepositoryTable::add_lineage(const std::string& repository,
                                   const proto::VolumeRecord& volume) {
-  // Readers find a lineage by its volume's name, which a catalog restore can change.
-  if (const proto::LineageRecord* existing = find_lineage(repository, volume.id());
-      existing != nullptr && existing->volume() == volume.name()) {
+  const proto::LineageRecord* existing = find_lineage(repository, volume.id());
+  if (existing != nullptr && existing->volume() == volume.name()) {
     return;
   }
-  create_lineage(repository, volume.name(), volume.id());
+  proto::LineageRecord lineage = make_lineage(repository, volume.name(), volume.id());
+  // Readers find a lineage by its volume's name, which a catalog restore can change. The former
+  // lineage remains prunable under an id that no volume has.
+  if (existing != nullptr) {
+    proto::LineageRecord former = *existing;
+    const proto::LineageRecord* same_name = find_named_lineage(repository, lineage.name());
+    former.set_volume_id(same_name != nullptr ? same_name->volume_id()
+                                              : context_.state.allocate_id());
+    context_.state.get_writer().reserve_changes(2);
+    save_lineage(former);
+  }
+  save_lineage(lineage);
 }
 
 VolumeId RepositoryTable::adopt_lineage(const std::string& repository,
                                         const proto::BackupInfo& backup) {
   const std::string name = split_backup_id(backup.id()).first;
   const VolumeId volume_id = get_lineage_volume_id(name);
+  const proto::LineageRecord* existing = find_lineage(repository, volume_id);
   if (!entries_.contains(repository) || volume_id == 0 ||
       name != make_lineage_name(backup.volume(), context_.state.get_cluster_id(), volume_id) ||
-      find_lineage(repository, volume_id) != nullptr) {
+      (existing != nullptr &&
+       (existing->name() == name || find_named_lineage(repository, name) != nullptr))) {
     return 0;
   }
-  create_lineage(repository, backup.volume(), volume_id);
-  return volume_id;
+  proto::LineageRecord lineage = make_lineage(repository, backup.volume(), volume_id);
+  if (existing != nullptr) {
+    lineage.set_volume_id(context_.state.allocate_id());
+  }
+  save_lineage(lineage);
+  return lineage.volume_id();
 }
 
 void RepositoryTable::adopt_lineages(const std::string& repository, const proto::BackupPage& page) {
@@ -144,8 +160,19 @@ void RepositoryTable::adopt_lineages(const std::string& repository, const proto:
   }
 }
 
-void RepositoryTable::create_lineage(const std::string& repository, const std::string& volume_name,
-                                     VolumeId volume_id) {
+const proto::LineageRecord* RepositoryTable::find_named_lineage(const std::string& repository,
+                                                                const std::string& name) const {
+  for (const auto& [volume_id, lineage] : entries_.at(repository).lineages) {
+    if (lineage.name() == name) {
+      return &lineage;
+    }
+  }
+  return nullptr;
+}
+
+proto::LineageRecord RepositoryTable::make_lineage(const std::string& repository,
+                                                   const std::string& volume_name,
+                                                   VolumeId volume_id) const {
   proto::LineageRecord lineage;
   lineage.set_repository(repository);
   lineage.set_volume_id(volume_id);
@@ -154,7 +181,7 @@ void RepositoryTable::create_lineage(const std::string& repository, const std::s
   lineage.set_name(make_lineage_name(volume_name, context_.state.get_cluster_id(), volume_id));
   lineage.set_created_unix_seconds(context_.get_unix_seconds());
   restart_tracking(lineage, context_.get_unix_seconds());
-  save_lineage(lineage);
+  return lineage;
 }
 
 void RepositoryTable::save_lineage(const proto::LineageRecord& lineage) {

@@ -38,7 +38,7 @@ class RepositoryTable {
   // Adds the listed lineages of this cluster whose records have been lost, so that they can be
   // pruned.
   void adopt_lineages(const std::string& repository, const proto::BackupPage& page);
-  // Returns the volume id of the added lineage, or zero.
+  // Returns the volume_id of the added record, or zero.
   VolumeId adopt_lineage(const std::string& repository, const proto::BackupInfo& backup);
 
   const proto::LineageRecord* find_lineage(const std::string& repository, VolumeId volume_id) const;
@@ -46,8 +46,11 @@ class RepositoryTable {
   bool is_base_snapshot(const proto::SnapshotRecord& snapshot) const;
 
  private:
-  void create_lineage(const std::string& repository, const std::string& volume_name,
-                      VolumeId volume_id);
+  // It scans the repository's lineages.
+  const proto::LineageRecord* find_named_lineage(const std::string& repository,
+                                                 const std::string& name) const;
+  proto::LineageRecord make_lineage(const std::string& repository, const std::string& volume_name,
+                                    VolumeId volume_id) const;
 
   const LeaderContext& context_;
   std::map<std::string, Entry> entries_;

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+
+#include "repository/format/object_name.h"
+#include "repository/objects/object_store.h"
+
+// Keeps the catalog's record of a damaged backup through a catalog restore or `repository remove`:
+//   backups/LINEAGE/damaged-JOB
+// Release 0.3.0 ignores it. Every function blocks.
+namespace steadydisk::worker {
+
+Result<> mark_damaged_backups(repository::ObjectStore& store, const std::string& lineage,
+                              const std::set<uint64_t>& job_numbers);
+Result<std::set<uint64_t>> list_damaged_backups(repository::ObjectStore& store,
+                                                const std::string& lineage);
+Result<bool> has_damage_mark(repository::ObjectStore& store, const repository::JobId& id);
+// Skips the locked ones.
+Result<> delete_damage_marks(repository::ObjectStore& store, const std::string& lineage,
+                             const IntervalSet& job_numbers);
+
+}  // namespace steadydisk::worker
