@@ -530,14 +530,14 @@ TEST_F(JobTest, ScheduledGroupBackupContinuesWithoutADeletedSnapshot) {
                         "backup_keep_count: 1 } }"),
             "");
   proto::JobListing listing;
-  while (listing.jobs().empty()) {
+  for (int count = 0; count < 90 && listing.jobs().empty(); ++count) {
     world_.run_for(1s);
     listing = run_request("list_jobs {}").job_listing();
   }
-  const std::string subject = listing.jobs(0).subject();
+  const std::string subject = listing.jobs().at(0).subject();
   const std::string snapshot = subject.substr(3, subject.find(' ') - 3);
   ASSERT_EQ(get_failure("delete_snapshots { names { volume: 'v0' snapshot: '" + snapshot +
-                        "' } is_forced: true }"),
+                        "' } force: true }"),
             "");
   worker_.slot_count = 2;
   const proto::Job job = wait_for_attempt().second;

@@ -10,7 +10,6 @@ namespace steadydisk::worker {
 Result<std::set<uint64_t>> CutChecker::find_restorable_backups(
     std::span<const repository::BackupHeader> backups) {
   std::set<uint64_t> numbers;
-  uint32_t group_volume_count = 0;  // Of the first result.
   for (const repository::BackupHeader& header : backups) {
     if (!results_.contains(header.group_commit_id)) {
       results_.emplace(header.group_commit_id, check_other_members(header));
@@ -20,14 +19,16 @@ Result<std::set<uint64_t>> CutChecker::find_restorable_backups(
         member_count.error().code != ErrorCode::kCorruption) {
       return tl::unexpected(member_count.error());
     }
-    if (member_count && numbers.empty()) {
-      numbers.insert(header.id.number);
-      group_volume_count = header.snapshot.group_volume_count;
+    if (!member_count) {
+      continue;
     }
     // A job can name only some volumes, and release 0.3.0 omits those whose backups it reuses.
-    if (member_count && *member_count >= group_volume_count) {
+    const bool is_whole = *member_count >= header.snapshot.group_volume_count;
+    if (numbers.empty() || (is_whole && *member_count > 1)) {
       numbers.insert(header.id.number);
-      break;
+      if (is_whole) {
+        break;
+      }
     }
   }
   return numbers;
