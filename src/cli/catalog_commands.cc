@@ -22,7 +22,7 @@ constexpr Duration kPollInterval = 200ms;
 struct CatalogArguments {
   std::string backup_path;
   std::optional<std::string> host_directory;
-  uint64_t restore_number = 1;
+  std::optional<uint64_t> restore_number;
 };
 
 Result<> wait_for_merge(const CommandContext& context) {
@@ -92,8 +92,8 @@ void add_catalog_commands(CLI::App& app, CommandContext& context) {
       ->type_name("DIR");
   restore
       .add_option("--restore-number", arguments->restore_number,
-                  "Equal on all hosts, and not used with FILE before; default: the lowest that is "
-                  "unused on this host")
+                  "Equal on all hosts, and not used with FILE before; required if etcd has "
+                  "several members")
       ->check(CLI::Range(int64_t{1}, INT64_MAX));
 }
 

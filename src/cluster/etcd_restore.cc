@@ -7,6 +7,7 @@
 #include <toml++/toml.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <map>
 #include <optional>
@@ -315,16 +316,33 @@ Result<EtcdMember> parse_member(const fs::path& host_directory, const std::strin
   return member;
 }
 
+// A host that has missed an earlier restore, or lost its data since, cannot know the numbers that
+// the other members have used. So only a single member has a default.
+Result<> check_restore_number(const EtcdMember& member, std::optional<uint64_t> restore_number) {
+  const std::vector<std::string> entries = absl::StrSplit(member.initial_cluster, ',');
+  if (!restore_number && !std::ranges::all_of(entries, [&](const std::string& entry) {
+        return entry.starts_with(member.name + "=");
+      })) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "etcd has several members, so --restore-number is required: pass the same "
+                      "number on every control host, and one that no earlier restore has used, "
+                      "such as the date and time in the form YYYYMMDDhhmm");
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<EtcdRestore> restore_control_host(const fs::path& host_directory,
-                                         const fs::path& backup_path, uint64_t min_restore_number) {
+                                         const fs::path& backup_path,
+                                         std::optional<uint64_t> min_restore_number) {
   return read_file(host_directory / "etcd.env")
       .and_then([&](const std::string& text) { return parse_member(host_directory, text); })
       .and_then([&](const EtcdMember& member) {
-        StagedRestore restore(member, min_restore_number);
+        StagedRestore restore(member, min_restore_number.value_or(1));
         return check_stopped("etcd", member.peer_url.substr(member.peer_url.rfind('/') + 1))
             .and_then([&] { return check_manager_stopped(host_directory / "manager.toml"); })
+            .and_then([&] { return check_restore_number(member, min_restore_number); })
             .and_then([&] { return restore.prepare_directory(backup_path); })
             .and_then([&] { return restore.install_directory(); });
       });

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 
 #include "base/result.h"
 
@@ -16,10 +17,11 @@ struct EtcdRestore {
   uint64_t restore_number = 0;
 };
 
-// For the member that `host_directory`/etcd.env describes. Fails while it or the manager runs.
+// For the member that `host_directory`/etcd.env describes. Fails while it or the manager runs,
+// and without `min_restore_number` if etcd has other members.
 Result<EtcdRestore> restore_control_host(const std::filesystem::path& host_directory,
                                          const std::filesystem::path& backup_path,
-                                         uint64_t min_restore_number);
+                                         std::optional<uint64_t> min_restore_number);
 
 // Stops the cluster's etcd and managers, and starts them on the backup.
 Result<EtcdRestore> restore_local_cluster(const std::filesystem::path& cluster_directory,

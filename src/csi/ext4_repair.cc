@@ -4,6 +4,7 @@
 #include <linux/magic.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 
 #include "csi/programs.h"
@@ -34,6 +35,8 @@ std::string make_repair_config() {
 
 Result<SuperblockState> read_superblock_state(const std::string& device_path) {
   constexpr off_t kSuperblockOffset = 1024;
+  constexpr size_t kBlockCountOffset = 0x04;
+  constexpr size_t kHighBlockCountOffset = 0x150;
   constexpr size_t kFreeBlockCountOffset = 0x0c;
   constexpr size_t kBlockSizeShiftOffset = 0x18;
   constexpr size_t kMagicOffset = 0x38;
@@ -58,8 +61,10 @@ Result<SuperblockState> read_superblock_state(const std::string& device_path) {
     return SuperblockState();
   }
   const uint64_t block_bytes = uint64_t{1024} << (superblock[kBlockSizeShiftOffset] % 8);
+  const uint64_t block_count =
+      read_little_endian(kBlockCountOffset, 4) | read_little_endian(kHighBlockCountOffset, 4) << 32;
   return SuperblockState{(superblock[kCompatibleFeaturesOffset] & kJournalFeature) == 0,
-                         (superblock[kStateOffset] & kErrorState) != 0,
+                         (superblock[kStateOffset] & kErrorState) != 0, block_count * block_bytes,
                          read_little_endian(kFreeBlockCountOffset, 4) * block_bytes};
 }
 
@@ -67,19 +72,32 @@ Result<> repair_recorded_error(const std::string& device_path) {
   return run_checked({"e2fsck", "-p", device_path}, kCorrectedExitCode);
 }
 
-Result<bool> repair_and_add_journal(const std::string& device_path) {
-  // The smallest journal has 1,024 blocks of 4 KiB, and may take half of the free space.
-  constexpr uint64_t kMinFreeBytes = uint64_t{8} << 20;
+Result<> repair_and_add_journal(const std::string& device_path, uint64_t device_bytes) {
+  // Larger steps are left to the kernel, because resize2fs may move blocks for them, and an
+  // interruption could then lose data.
+  constexpr uint64_t kMaxGrowthBytes = 4 * kMinBytesForJournal;
   // A crash leaves the blocks and inodes of synchronized files marked as free. An interrupted
   // tune2fs leaves a part of the journal in a file system that is marked as clean, hence -f.
   return run_checked({"e2fsck", "-f", "-p", device_path}, kCorrectedExitCode,
                      {make_repair_config(), {"E2FSCK_CONFIG=/proc/self/fd/0"}})
       .and_then([&] { return read_superblock_state(device_path); })
-      .and_then([&](const SuperblockState& state) -> Result<bool> {
-        if (state.free_bytes < kMinFreeBytes) {
-          return false;
+      .and_then([&](const SuperblockState& state) -> Result<SuperblockState> {
+        const uint64_t size_bytes = std::min(device_bytes, state.size_bytes + kMaxGrowthBytes);
+        if (state.free_bytes >= kMinBytesForJournal || size_bytes <= state.size_bytes) {
+          return state;
         }
-        return run_checked({"tune2fs", "-J", "size=4", device_path}).map([] { return true; });
+        return run_checked({"resize2fs", device_path, fmt::format("{}K", size_bytes >> 10)})
+            .and_then([&] { return read_superblock_state(device_path); });
+      })
+      .and_then([&](const SuperblockState& state) -> Result<> {
+        if (state.free_bytes < kMinBytesForJournal) {
+          return make_error(ErrorCode::kFailedPrecondition,
+                            "the file system of {} could lose synchronized files without a "
+                            "journal, which needs free_bytes={}, and it has {}; expand the volume "
+                            "by 16 MiB, or mount it read-only",
+                            device_path, kMinBytesForJournal, state.free_bytes);
+        }
+        return run_checked({"tune2fs", "-J", "size=4", device_path});
       });
 }
 

@@ -48,6 +48,19 @@ Result<bool> is_device_blank(const std::string& device_path) {
   });
 }
 
+Result<> format_device(const std::string& device_path) {
+  return get_device_size(device_path).and_then([&](uint64_t size_bytes) -> Result<> {
+    if (size_bytes < kMinBytesForJournal) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} has size_bytes={}, and a file system with a journal needs {}; expand "
+                        "the volume",
+                        device_path, size_bytes, kMinBytesForJournal);
+    }
+    return run_checked(
+        {"mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-E", "nodiscard", device_path});
+  });
+}
+
 Result<> run_mount(const std::string& device_path, const fs::path& path,
                    const std::string& options) {
   return run_checked({"mount", "-t", "ext4", "-o", options, device_path, path});
@@ -56,12 +69,11 @@ Result<> run_mount(const std::string& device_path, const fs::path& path,
 Result<> mount_repaired_file_system(const std::string& device_path, const fs::path& path,
                                     const std::string& options) {
   return read_superblock_state(device_path).and_then([&](const SuperblockState& initial) {
-    // Without a journal, fsync skips an inode that background writeback has only copied to its
-    // buffer. With "sync", each write saves its inode at once.
     if (initial.lacks_journal) {
-      return repair_and_add_journal(device_path).and_then([&](bool has_journal) {
-        return run_mount(device_path, path, has_journal ? options : options + ",sync");
-      });
+      return get_device_size(device_path)
+          .and_then(
+              [&](uint64_t size_bytes) { return repair_and_add_journal(device_path, size_bytes); })
+          .and_then([&] { return run_mount(device_path, path, options); });
     }
     // The mount also copies the journal's error to the superblock, which prevents an expansion.
     return run_mount(device_path, path, options)
@@ -140,9 +152,7 @@ Result<> mount_file_system(const std::string& device_path, const fs::path& path,
           return make_error(ErrorCode::kFailedPrecondition,
                             "{} is blank, and a read-only request does not format it", device_path);
         }
-        return is_blank ? run_checked({"mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-E",
-                                       "nodiscard", device_path})
-                        : Result<>();
+        return is_blank ? format_device(device_path) : Result<>();
       })
       .and_then([&] {
         return is_read_only ? run_mount(device_path, path, options)
@@ -164,7 +174,8 @@ Result<> check_not_aborted(const fs::path& path) {
 
 Result<> grow_file_system(const std::string& device_path) {
   return run_checked({"resize2fs", device_path}).and_then([&]() -> Result<> {
-    // Without a journal, a file's fsync does not save the superblock that covers its new blocks.
+    // Release 0.3.0 may have staged it without a journal. A file's fsync then does not save the
+    // superblock that covers its new blocks.
     if (fsync(FileDescriptor(open(device_path.c_str(), O_RDONLY | O_CLOEXEC)).get()) != 0) {
       return make_system_error(errno, "synchronize", device_path);
     }

@@ -10,6 +10,7 @@
 
 #include "base/checksum.h"
 #include "base/export_name.h"
+#include "csi/ext4_repair.h"
 
 namespace steadydisk::csi {
 namespace {
@@ -28,8 +29,6 @@ constexpr size_t kMaxPlainNameBytes = 45;
 // A name rarely has more than one generation, and the page must also show the next name.
 constexpr uint32_t kLookupPageSize = 2;
 constexpr Duration kCopyPollInterval = 100ms;
-// mkfs.ext4 omits the journal of a smaller volume.
-constexpr uint64_t kMinJournaledBytes = uint64_t{8} << 20;
 
 // The result has no period. Only a hash begins with an underscore.
 std::string encode_name(const std::string& name) {
@@ -79,13 +78,19 @@ proto::SnapshotName parse_snapshot_id(const std::string& id) {
   return name;
 }
 
-uint64_t reserve_journal_space(const spec::CreateVolumeRequest& request, uint64_t size_bytes) {
+CallResult<uint64_t> reserve_journal_space(const spec::CreateVolumeRequest& request, uint64_t size_bytes) {
   const bool is_formatted =
       !request.has_volume_content_source() &&
       std::ranges::any_of(request.volume_capabilities(), &spec::VolumeCapability::has_mount);
-  return is_formatted && is_in_range(request.capacity_range(), kMinJournaledBytes)
-             ? std::max(size_bytes, kMinJournaledBytes)
-             : size_bytes;
+  if (!is_formatted || size_bytes >= kMinBytesForJournal) {
+    return size_bytes;
+  }
+  if (!is_in_range(request.capacity_range(), kMinBytesForJournal)) {
+    return make_call_error(grpc::OUT_OF_RANGE,
+                           "limit_bytes={} is below the {} that a file system with a journal needs",
+                           request.capacity_range().limit_bytes(), kMinBytesForJournal);
+  }
+  return kMinBytesForJournal;
 }
 
 void discard_reply(const proto::AdminReply& /*reply*/) {}
@@ -246,7 +251,7 @@ CallResult<proto::VolumeInfo> Provisioner::add_volume(const spec::CreateVolumeRe
   }
   CallResult<proto::VolumeInfo> volume =
       select_size(request.capacity_range(), *source ? (*source)->size_bytes() : 0)
-          .map([&](uint64_t size_bytes) { return reserve_journal_space(request, size_bytes); })
+          .and_then([&](uint64_t size_bytes) { return reserve_journal_space(request, size_bytes); })
           .and_then([&](uint64_t size_bytes) {
             proto::AdminRequest creation;
             proto::CreateVolumes& body = *creation.mutable_create_volumes();

@@ -279,11 +279,14 @@ def test_expansion_during_a_migration_can_be_repeated(plugin):
 
 def test_file_system_volume_has_space_for_a_journal(plugin):
     for name, capability, limit_bytes, expected_bytes in [
-            ("a", FILE_SYSTEM, 0, 8 * MIB), ("b", FILE_SYSTEM, 4 * MIB, MIB), ("c", BLOCK, 0, MIB)]:
+            ("a", FILE_SYSTEM, 0, 8 * MIB), ("c", BLOCK, 0, MIB)]:
         assert plugin.call_twice(
             "CreateVolume", name=name, volume_capabilities=[capability],
             capacity_range={"required_bytes": MIB, "limit_bytes": limit_bytes},
         ).volume.capacity_bytes == expected_bytes
+    assert plugin.get_code(
+        "CreateVolume", name="b", volume_capabilities=[FILE_SYSTEM],
+        capacity_range={"required_bytes": MIB, "limit_bytes": 4 * MIB}) == "OUT_OF_RANGE"
 
 
 def test_clones_expansion_and_pages(secure, plugin, connect_node):

@@ -7,6 +7,7 @@ packaged: they call the controller service, and record its answers in Kubernetes
 import contextlib
 import json
 import signal
+from typing import Iterator
 
 import pytest
 
@@ -93,6 +94,16 @@ class NodeVolume:
         assert self.run_command("find . -mindepth 1") == "./staging"
         self.run_command(f"! grep -s {get_object_name(self.id)}: /dev/null "
                          "/sys/block/nbd*/backend")
+
+    @contextlib.contextmanager
+    def mount_without_journal(self, target: str) -> Iterator[None]:
+        """Formats and mounts a block volume as release 0.3.0 did below 8 MiB."""
+        self.node.call_method("NodeStageVolume", **self.fields)
+        self.run_command(f"mkfs.ext4 -q -b 4096 -m 0 staging/device && mkdir {target} && "
+                         f"mount staging/device {target}")
+        yield
+        self.run_command(f"umount {target} && rmdir {target}")
+        self.unstage_volume()
 
     def get_usage(self, target):
         return self.node.call_method("NodeGetVolumeStats", volume_id=self.id,
@@ -203,21 +214,20 @@ def test_file_system_is_staged_cloned_and_expanded(controller, node, attach_volu
 
 
 def test_file_system_without_a_journal_keeps_a_synchronized_file(controller, attach_volume):
-    volume = attach_volume(controller.create_volume("small", 4 * MIB), FILE_SYSTEM)
-    volume.stage_and_publish("a")
-    volume.run_command("yes saved | head -c 65536 >a/saved && sync a/saved a")
-    # A snapshot has what a crash of the node would leave.
-    clone = attach_volume(controller.create_volume(
-        "crashed", 4 * MIB, volume_content_source={"volume": {"volume_id": volume.id}}),
-        FILE_SYSTEM)
+    volume = attach_volume(controller.create_volume("small", 4 * MIB), BLOCK)
+    with volume.mount_without_journal("a"):
+        volume.run_command("yes saved | head -c 65536 >a/saved && sync a/saved a")
+        # A snapshot has what a crash of the node would leave.
+        clone = attach_volume(controller.create_volume(
+            "crashed", 16 * MIB, volume_content_source={"volume": {"volume_id": volume.id}}),
+            FILE_SYSTEM)
     clone.stage_and_publish("a")
     clone.run_command("for name in x y z; do yes other | head -c 65536 >a/$name || exit; done && "
                       "sync -f a")
     assert clone.run_command("dd if=a/saved bs=4096 count=15 iflag=direct status=none | uniq"
                              ) == "saved"
-    for staged in (volume, clone):
-        staged.unpublish_target("a")
-        staged.unstage_volume()
+    clone.unpublish_target("a")
+    clone.unstage_volume()
 
 
 def test_only_the_kernel_replays_a_journal(controller, attach_volume):

@@ -11,7 +11,7 @@ from conftest import manage_cluster
 from e2e.test_csi_kubelet import NodeVolume
 from known_issues.expectations import poll_until
 from support.cluster import BINARY, MIB, Cluster, run_program, wait_until
-from support.csi import FILE_SYSTEM, make_capability, run_controller
+from support.csi import BLOCK, FILE_SYSTEM, make_capability, run_controller
 from support.kubernetes import Kubernetes
 from support.s3 import enter_network_namespace
 
@@ -107,41 +107,55 @@ def test_unrelated_mount_namespace_does_not_block_unstaging(host: NodeHost) -> N
     volume.stage_and_publish("first")
 
 
-def get_mount_options(volume: NodeVolume) -> list[str]:
-    return str(volume.run_command("findmnt -n -o OPTIONS staging")).split(",")
+def create_small_volume(host: NodeHost, name: str, capability: Any) -> NodeVolume:
+    return NodeVolume(host, host.controller, host.node,
+                      host.controller.create_volume(name, 4 * MIB), capability)
 
 
 def expand_volume(host: NodeHost, volume: NodeVolume) -> None:
-    size_range = {"required_bytes": SIZE_BYTES}
     host.controller.call_method("ControllerExpandVolume", volume_id=volume.id,
-                                capacity_range=size_range)
-    host.node.call_method("NodeExpandVolume", volume_id=volume.id, capacity_range=size_range,
-                          volume_path=f"{volume.directory}/first")
+                                capacity_range={"required_bytes": SIZE_BYTES})
 
 
-def test_small_file_system_is_synchronous_until_it_gets_a_journal(host: NodeHost) -> None:
-    volume = host.mount_volume(host.controller.create_volume("small", 4 * MIB), FILE_SYSTEM)
-    assert "sync" in get_mount_options(volume)
-    volume.run_command("echo saved >first/file")
+def assert_journal_is_used(volume: NodeVolume) -> None:
+    volume.run_command("ls /proc/fs/jbd2/$(basename $(findmnt -n -o SOURCE staging))-8")
+
+
+def test_small_volume_is_not_formatted(host: NodeHost) -> None:
+    volume = create_small_volume(host, "blank", FILE_SYSTEM)
+    assert volume.get_stage_code() == "FAILED_PRECONDITION"
     expand_volume(host, volume)
-    volume.unpublish_target("first")
+    volume.stage_and_publish("first")
+    assert_journal_is_used(volume)
+
+
+def test_small_file_system_is_read_only_until_it_gets_a_journal(host: NodeHost) -> None:
+    volume = create_small_volume(host, "small", BLOCK)
+    with volume.mount_without_journal("first"):
+        volume.run_command("echo saved >first/file")
+    volume.fields["volume_capability"] = FILE_SYSTEM
+    assert volume.get_stage_code() == "FAILED_PRECONDITION"
+    assert volume.get_stage_code(
+        volume_capability=make_capability("SINGLE_NODE_READER_ONLY", mount={})) == "OK"
+    assert volume.run_command("cat staging/file") == "saved"
     volume.unstage_volume()
+    expand_volume(host, volume)
     volume.stage_and_publish("first")
 
-    assert "sync" not in get_mount_options(volume)
-    volume.run_command("ls /proc/fs/jbd2/$(basename $(findmnt -n -o SOURCE staging))-8")
+    assert_journal_is_used(volume)
     assert volume.run_command("cat first/file") == "saved"
 
 
 def test_repair_ends_at_a_read_error(host: NodeHost) -> None:
     file_count = 40
-    source = host.mount_volume(host.controller.create_volume("source", 4 * MIB), FILE_SYSTEM)
-    source.run_command(f"cd first && mkdir $(seq -f d%g {file_count}) && "
-                       "for name in d*; do echo saved >$name/file; done && sync -f .")
-    # A snapshot has what a crash of the node would leave.
-    clone = NodeVolume(host, host.controller, host.node, host.controller.create_volume(
-        "crashed", 4 * MIB, volume_content_source={"volume": {"volume_id": source.id}}),
-        FILE_SYSTEM)
+    source = create_small_volume(host, "source", BLOCK)
+    with source.mount_without_journal("first"):
+        source.run_command(f"cd first && mkdir $(seq -f d%g {file_count}) && "
+                           "for name in d*; do echo saved >$name/file; done && sync -f .")
+        # A snapshot has what a crash of the node would leave.
+        clone = NodeVolume(host, host.controller, host.node, host.controller.create_volume(
+            "crashed", SIZE_BYTES, volume_content_source={"volume": {"volume_id": source.id}}),
+            FILE_SYSTEM)
     (host.directory / "faults.cc").write_text(READ_FAULT_SOURCE)
     run_program("g++", "-shared", "-fPIC", "-o", host.directory / "faults.so",
                 host.directory / "faults.cc")

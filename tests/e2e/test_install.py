@@ -17,7 +17,6 @@ from typing import Callable
 import nbd
 import pytest
 
-from known_issues.expectations import expect_true, fails_always
 from support.api import ApiClient
 from support.catalog_backup import back_up_catalog
 from support.cluster import (
@@ -113,7 +112,7 @@ def test_catalog_is_restored_on_three_control_hosts(tmp_path: Path, start_proces
 
     def restore_host(host: str, name: str = "catalog.db",
                      check: bool = True) -> subprocess.CompletedProcess[str]:
-        return run_steadydisk("catalog", "restore", tmp_path / name,
+        return run_steadydisk("catalog", "restore", tmp_path / name, "--restore-number", "1",
                               "--host-directory", directories[host], check=check)
 
     processes = start_control_hosts()
@@ -142,11 +141,10 @@ def test_catalog_is_restored_on_three_control_hosts(tmp_path: Path, start_proces
     assert (tmp_path / "etcd-host-1.old-1/member").is_dir()
 
 
-@pytest.mark.parametrize("is_data_lost, options", [
-    (False, ()), (True, ("--restore-number", "2")), pytest.param(True, (), marks=fails_always)])
+@pytest.mark.parametrize("is_data_lost, restore_number", [(False, 1), (True, 2)])
 def test_etcd_member_that_missed_a_second_restore_is_refused(
         tmp_path: Path, start_etcd: Starter, cluster: Cluster, is_data_lost: bool,
-        options: tuple[str, ...]) -> None:
+        restore_number: int) -> None:
     backup_path = back_up_catalog(cluster)
     create_deployment(tmp_path / "deployment")
     directories = {host: tmp_path / "deployment/hosts" / host for host in ("host-1", "host-2")}
@@ -160,20 +158,24 @@ def test_etcd_member_that_missed_a_second_restore_is_refused(
 
     for host, etc in directories.items():
         move_etcd_directory(etc, tmp_path / f"etcd-{host}")
-        run_steadydisk("catalog", "restore", backup_path, "--host-directory", etc)
+        run_steadydisk("catalog", "restore", backup_path, "--host-directory", etc,
+                       "--restore-number", 1)
     processes = list(map(start_etcd, directories))
     wait_until(lambda: run_etcdctl("put", "key", "outdated").returncode == 0, "etcd has a quorum")
     kill_processes(processes)
 
     if is_data_lost:
         shutil.rmtree(tmp_path / "etcd-host-1")
-    run_steadydisk("catalog", "restore", backup_path, "--host-directory", directories["host-1"],
-                   *options)
+    command = ("catalog", "restore", backup_path, "--host-directory", directories["host-1"])
+    assert_failure(run_steadydisk(*command, check=False), "--restore-number is required")
+    assert [path.name for path in tmp_path.glob("etcd-host-1*") if path.is_dir()] == (
+        [] if is_data_lost else ["etcd-host-1"])
+    run_steadydisk(*command, "--restore-number", restore_number)
     for host in directories:
         start_etcd(host)
     wait_until(lambda: is_refused() or "outdated" in run_etcdctl("get", "key").stdout,
                "the members refuse or accept each other")
-    expect_true(is_refused(), "the outdated member has replaced the restored data")
+    assert is_refused(), "the outdated member has replaced the restored data"
 
 
 def test_deployment_survives_a_control_host_and_a_gateway_restart(

@@ -171,7 +171,7 @@ def test_rotated_key_survives_the_loss_of_hosts_and_site(site: Site, make_cluste
     for host in HOSTS:
         shutil.rmtree(site.root / f"etcd-{host}")
         site.reinstall_keys(host, site.directory)
-        run_steadydisk("catalog", "restore", site.root / "catalog.db",
+        run_steadydisk("catalog", "restore", site.root / "catalog.db", "--restore-number", 1,
                        "--host-directory", site.get_etc(host))
     for host in HOSTS:
         site.start_etcd(host)
