@@ -50,11 +50,13 @@ struct GroupHead {
   std::optional<CatalogMark> catalog_mark;
   // Ascending. A member that has applied the original write has no record of its substitute.
   std::vector<DoubtfulWrite> doubtful_writes;
+  std::optional<VolumeDescription> description;  // The newest of any SnapshotUpdate.
 
   STEADYDISK_FIELDS(position, fence, last_sequence, snapshot_epoch, membership, base_state,
                     revert_cursor, volume_size_bytes, import_mark)
   STEADYDISK_FIELDS_SINCE(2, doubtful_writes)
   STEADYDISK_FIELDS_SINCE(4, catalog_mark)
+  STEADYDISK_FIELDS_SINCE(5, description)
 
   bool is_reverting() const { return fence.revert_epoch && revert_cursor < kBlocksPerGroup; }
   // Null unless the entry at `index` is doubtful.

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -174,6 +175,15 @@ struct ImportMark {
   bool operator==(const ImportMark&) const = default;
 };
 
+// The names and ids by which an orchestrator knows a volume. Only its first group has them.
+struct VolumeDescription {
+  uint64_t revision = 0;  // An update with a lower one does not replace it.
+  std::string message;    // A proto::VolumeDescription, which only a manager parses.
+
+  STEADYDISK_FIELDS(revision, message)
+  bool operator==(const VolumeDescription&) const = default;
+};
+
 // Takes the snapshots up to `epoch` that the group has not yet taken, then deletes those up to
 // `epoch` that are not in `live_epochs`. A deleted epoch never becomes live again, so a repeated
 // or delayed update is harmless.
@@ -184,9 +194,11 @@ struct SnapshotUpdate {
   uint64_t volume_size_bytes = 0;
   ImportMark import_mark;  // Unless there is a `catalog_mark`.
   std::optional<CatalogMark> catalog_mark;
+  std::optional<VolumeDescription> description;
 
   STEADYDISK_FIELDS(epoch, live_epochs, volume_size_bytes, import_mark)
   STEADYDISK_FIELDS_SINCE(4, catalog_mark)
+  STEADYDISK_FIELDS_SINCE(5, description)
   bool operator==(const SnapshotUpdate&) const = default;
 };
 

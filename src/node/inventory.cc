@@ -87,6 +87,9 @@ void describe_replica(const StoredReplica& stored, proto::ReplicaInventory& repl
   add_catalog_mark(head, replica);
   replica.set_import_base_epoch(head.catalog_mark ? head.catalog_mark->import_base_epoch
                                                   : head.import_mark.base_epoch);
+  if (head.description) {
+    replica.set_description(head.description->message);
+  }
   replica.set_is_copying(head.base_state == BaseState::kCopying);
   replica.set_snapshot_epoch(head.snapshot_epoch);
   for (const SnapshotCut& cut : state.snapshots) {

@@ -44,7 +44,8 @@ class CatalogMerge {
       const VolumeEvidence& evidence = evidence_[entry->first];
       const std::vector<proto::GroupRecord> old_groups = entry->second.groups;
       const bool is_kept = !was_deleted(entry->second, evidence) &&
-                           merge_volume(entry->second, evidence, unix_seconds, version);
+                           merge_volume(entry->second, evidence, unix_seconds, version,
+ catalog_.cluster->is_from_backup());
       restore_failure_marks(catalog_, old_groups, entry->second.groups);
       entry = is_kept ? std::next(entry) : volumes_.erase(entry);
     }
@@ -143,6 +144,10 @@ class CatalogMerge {
     }
     for (auto& [id, evidence] : evidence_) {
       select_groups(volumes_.at(id), catalog_.cluster->silent_node_ids_size(), evidence);
+      highest_id_ = std::max(highest_id_, evidence.description.label_stamp_id());
+      for (const proto::SnapshotExport& snapshot : evidence.description.snapshots()) {
+        highest_id_ = std::max(highest_id_, snapshot.id());
+      }
     }
   }
 
@@ -302,7 +307,7 @@ class CatalogMerge {
     }
   }
 
-  // The name under which a gateway exports a volume is newer than the catalog's.
+  // A name that a gateway or a description has is newer than the backup's.
   void name_volumes() {
     std::set<std::string> names;
     std::vector<proto::VolumeRecord*> newest_first;
@@ -311,6 +316,7 @@ class CatalogMerge {
       newest_first.push_back(&records.volume);
     }
     std::ranges::reverse(newest_first);
+    std::vector<proto::VolumeRecord*> late_volumes;
     for (proto::VolumeRecord* record : newest_first) {
       proto::VolumeRecord& volume = *record;
       const auto& assignments = evidence_[volume.id()].assignments;
@@ -319,9 +325,20 @@ class CatalogMerge {
         volume.set_name(owner->second->name());
       } else if (volume.name().empty() && !assignments.empty()) {
         volume.set_name(assignments.begin()->second->name());
+      } else if (volume.name().empty() && catalog_.cluster->is_from_backup()) {
+        volume.set_name(evidence_[volume.id()].description.name());
+      } else if (volume.name().empty()) {
+        late_volumes.push_back(&volume);
       }
       if (!names.insert(volume.name()).second) {
         volume.clear_name();
+      }
+    }
+    // The restored catalog has served requests, and a volume that has the name may be in use.
+    for (proto::VolumeRecord* volume : late_volumes) {
+      if (const std::string& name = evidence_[volume->id()].description.name();
+          names.insert(name).second) {
+        volume->set_name(name);
       }
     }
     for (proto::VolumeRecord* volume : newest_first) {

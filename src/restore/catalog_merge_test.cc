@@ -70,6 +70,19 @@ class CatalogMergeTest : public testing::Test {
                                       20 + node_id, fields));
     }
   }
+  // Two members of the group of a volume with `volume_id` report that VolumeDescription.
+  void add_described_answer(uint64_t volume_id, const std::string& description) {
+    for (const uint32_t node_id : {1, 2}) {
+      inventory_.nodes[node_id].registration.set_node_id(node_id);
+      proto::ReplicaInventory& replica = *inventory_.nodes[node_id].inventory.add_replicas();
+      replica = parse_message<proto::ReplicaInventory>(fmt::format(
+          "group_id: {} member_id: {} generation: 2 voters {{ id: {} node_id: 1 }} "
+          "voters {{ id: {} node_id: 2 }} label {{ volume_id: {} volume_size_bytes: 4096 }}",
+          volume_id + 10, volume_id + 10 + node_id, volume_id + 11, volume_id + 12, volume_id));
+      replica.set_description(
+          parse_message<proto::VolumeDescription>(description).SerializeAsString());
+    }
+  }
   // A store with another id answers under the node's name.
   void replace_disk(uint32_t node_id) {
     const std::string name = fmt::format("node-{}", node_id);
@@ -92,6 +105,29 @@ class CatalogMergeTest : public testing::Test {
   CatalogContents catalog_;
   ClusterInventory inventory_;
 };
+
+TEST_F(CatalogMergeTest, DescribedNameReplacesOnlyThatOfABackup) {
+  add_described_answer(200, "name: 'v'");
+  EXPECT_EQ(merge_volumes().at(0).name(), "v");
+  EXPECT_EQ(merge_volumes().at(1).name(), "recovered-200");
+  get_catalog().cluster->set_is_from_backup(true);
+  EXPECT_EQ(merge_volumes().at(1).name(), "v");
+}
+
+TEST_F(CatalogMergeTest, LateVolumeGetsItsDescribedName) {
+  add_described_answer(200, "name: 'w' labels { key: 'k' value: 'lost' }");
+  EXPECT_EQ(merge_volumes().at(1).name(), "w");
+  EXPECT_EQ(merge_volumes().at(1).labels_size(), 1);
+}
+
+TEST_F(CatalogMergeTest, DescribedLabelsReplaceOnlyThoseOfABackup) {
+  get_catalog().volumes.front().mutable_label_stamp()->set_id(50);
+  add_described_answer(10, "labels { key: 'k' value: 'lost' } label_stamp_id: 9000000000000000");
+  EXPECT_EQ(merge_volumes().at(0).labels_size(), 0);
+  get_catalog().cluster->set_is_from_backup(true);
+  EXPECT_EQ(merge_volumes().at(0).labels_size(), 1);
+  EXPECT_GT(merge_next_id(), 9000000000000000);
+}
 
 TEST_F(CatalogMergeTest, StaleMemberOfAFinishedCloneDoesNotEraseIt) {
   add_answer(4,

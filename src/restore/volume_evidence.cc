@@ -82,6 +82,10 @@ void select_groups(const VolumeRecords& records, int silent_node_count, VolumeEv
   for (const proto::ReplicaInventory* replica : evidence.replicas) {
     add_replica(evidence, *replica);
   }
+  if (evidence.groups.contains(0) &&
+      !evidence.description.ParseFromString(evidence.groups.at(0).newest->description())) {
+    evidence.description.Clear();
+  }
   for (const auto& [gateway, assignment] : evidence.assignments) {
     evidence.sizes.push_back(assignment->size_bytes());
   }

@@ -32,6 +32,7 @@ struct VolumeEvidence {
   // select_groups() derives these.
   std::map<uint32_t, Group> groups;  // By group index.
   std::vector<uint64_t> sizes;       // That the volume has had, or was about to have.
+  proto::VolumeDescription description;  // Empty unless the first group has one.
 
   // The largest that a gateway exports, or zero.
   uint64_t get_exported_size() const;

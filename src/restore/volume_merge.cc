@@ -143,8 +143,8 @@ proto::SnapshotRecord& add_snapshot(VolumeRecords& records, const VolumeEvidence
   }
   snapshot.set_name(add_recovered_name(names, epoch));
   snapshot.set_size_bytes(size_bytes);
-  for (const auto& [gateway, assignment] : evidence.assignments) {
-    for (const proto::SnapshotExport& known : assignment->snapshots()) {
+  const auto adopt_export = [&](const auto& source) {
+    for (const proto::SnapshotExport& known : source.snapshots()) {
       if (known.epoch() == epoch && !names.contains(known.name())) {
         snapshot.set_name(known.name());
         snapshot.set_size_bytes(known.size_bytes());
@@ -155,6 +155,10 @@ proto::SnapshotRecord& add_snapshot(VolumeRecords& records, const VolumeEvidence
         }
       }
     }
+  };
+  adopt_export(evidence.description);
+  for (const auto& [gateway, assignment] : evidence.assignments) {
+    adopt_export(*assignment);
   }
   return snapshot;
 }
@@ -394,8 +398,19 @@ void merge_limits(proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
   }
 }
 
-// A gateway can be outdated, so it never replaces the labels that a request has set.
-void recover_labels(proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
+// The stamps of two catalogs have no order. So the groups replace labels that a request has set only
+// if no request can have followed the restore. A gateway can be outdated, and never does.
+void recover_labels(proto::VolumeRecord& volume, const VolumeEvidence& evidence,
+                    bool is_record_from_backup) {
+  if (const proto::VolumeDescription& description = evidence.description;
+      (description.label_stamp_id() > volume.label_stamp().id() && is_record_from_backup) ||
+      (volume.labels().empty() && volume.label_stamp().id() == 0)) {
+    *volume.mutable_labels() = description.labels();
+    if (description.label_stamp_id() != 0) {
+      volume.clear_label_stamp();
+      volume.mutable_label_stamp()->set_id(description.label_stamp_id());
+    }
+  }
   for (const auto& [gateway, assignment] : evidence.assignments) {
     if (volume.labels().empty() && volume.label_stamp().id() == 0) {
       *volume.mutable_labels() = assignment->labels();
@@ -477,7 +492,7 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bo
 }  // namespace
 
 bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_t unix_seconds,
-                  FormatVersion cluster_version) {
+                  FormatVersion cluster_version, bool is_from_backup) {
   proto::VolumeRecord& volume = records.volume;
   if (volume.name().empty()) {
     evidence.recover_layout(volume);
@@ -522,7 +537,7 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
   merge_import(records, evidence, was_incomplete, cluster_version);
   merge_attachment(records, evidence, was_incomplete, cluster_version);
   merge_limits(volume, evidence);
-  recover_labels(volume, evidence);
+  recover_labels(volume, evidence, is_from_backup || was_incomplete);
   record_superseded_logs(volume, evidence);
   return true;
 }

@@ -9,7 +9,7 @@ namespace steadydisk {
 // false if such a volume lacks a group. Sets incomplete_merge unless two voters of each group have
 // answered.
 bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_t unix_seconds,
-                  FormatVersion cluster_version);
+                  FormatVersion cluster_version, bool is_from_backup);
 
 // For a creation or resize that is known to have finished. The recorded groups get generation zero,
 // because they may have been placed again first.

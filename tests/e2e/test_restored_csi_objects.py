@@ -2,7 +2,6 @@
 
 import pytest
 
-from known_issues.expectations import expect_true, fails_always
 from known_issues.steps import OLD_BLOCK, list_volume_names, run_catalog_restore
 from support.catalog_backup import back_up_catalog
 from support.cluster import MIB, wait_until
@@ -61,7 +60,6 @@ def test_snapshot_id_survives_a_catalog_restore(
     assert code == "OK", f"CreateVolume from {snapshot_id=} gives {code=}"
 
 
-@fails_always
 def test_ids_of_an_unpublished_volume_survive_a_catalog_restore(
         cluster: ProcessCluster, controller: Controller) -> None:
     backup_path = back_up_catalog(cluster)
@@ -73,10 +71,19 @@ def test_ids_of_an_unpublished_volume_survive_a_catalog_restore(
 
     ids = [(entry.snapshot.source_volume_id, entry.snapshot.snapshot_id)
            for entry in controller.call_method("ListSnapshots").entries]
-    expect_true(ids == [(volume_id, snapshot_id)], f"{ids=}")
+    assert ids == [(volume_id, snapshot_id)]
 
 
-@fails_always
+def test_volume_that_was_never_published_survives_a_catalog_restore(
+        cluster: ProcessCluster, controller: Controller) -> None:
+    backup_path = back_up_catalog(cluster)
+    volume_id = controller.create_volume("data")
+    run_catalog_restore(cluster, backup_path)
+    wait_until(lambda: controller.get_code("ListVolumes") == "OK", "the controller is connected")
+
+    assert controller.create_volume("data") == volume_id
+
+
 def test_volume_that_waits_for_its_snapshot_stays_deleted_after_a_catalog_restore(
         cluster: ProcessCluster, controller: Controller) -> None:
     volume_id = controller.create_volume("data")
@@ -87,4 +94,4 @@ def test_volume_that_waits_for_its_snapshot_stays_deleted_after_a_catalog_restor
     wait_until(lambda: controller.get_code("DeleteSnapshot", snapshot_id=snapshot_id) == "OK",
                "the snapshot is deleted")
 
-    expect_true(not list_volume_names(cluster), "the deleted volume remains")
+    assert not list_volume_names(cluster), "the deleted volume remains"

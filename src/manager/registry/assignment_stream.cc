@@ -7,6 +7,7 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/client_copy.h"
 #include "manager/state/volume_copy.h"
+#include "manager/state/volume_description.h"
 
 namespace steadydisk {
 namespace {
@@ -56,7 +57,7 @@ void fill_assignment(const ClusterState& state, const VolumeState& volume,
   for (const auto& [name, snapshot] : volume.snapshots) {
     const bool is_snapshot_attached = std::ranges::count(snapshot.gateways(), gateway_name) > 0;
     if (snapshot.is_ready() && (is_attached || is_snapshot_attached)) {
-      add_snapshot_export(snapshot, assignment);
+      *assignment.add_snapshots() = make_snapshot_export(snapshot);
       assignment.mutable_snapshots()->rbegin()->set_is_attached(is_snapshot_attached);
     }
   }
@@ -70,17 +71,6 @@ void fill_volume_layout(const VolumeState& volume, proto::VolumeAssignment& assi
        index < get_layout(volume.record).get_group_count(volume.record.size_bytes()); ++index) {
     fill_placement(volume.groups[index], *assignment.add_groups());
   }
-}
-
-void add_snapshot_export(const proto::SnapshotRecord& snapshot,
-                         proto::VolumeAssignment& assignment) {
-  proto::SnapshotExport& snapshot_export = *assignment.add_snapshots();
-  snapshot_export.set_name(snapshot.name());
-  snapshot_export.set_epoch(snapshot.epoch());
-  snapshot_export.set_size_bytes(snapshot.size_bytes());
-  snapshot_export.set_id(snapshot.id());
-  snapshot_export.set_identity(snapshot.identity());
-  snapshot_export.set_created_unix_seconds(snapshot.created_unix_seconds());
 }
 
 AssignmentStream::AssignmentStream(const LeaderContext& context, GatewayState& gateway)

@@ -12,8 +12,6 @@ namespace steadydisk {
 
 // The parts of an assignment that do not depend on its receiver.
 void fill_volume_layout(const VolumeState& volume, proto::VolumeAssignment& assignment);
-void add_snapshot_export(const proto::SnapshotRecord& snapshot,
-                         proto::VolumeAssignment& assignment);
 
 // Produces the AssignmentUpdates of one connection to a gateway. A revision consists of the groups
 // that have changed, in messages of bounded size. Its last message also has the volumes that have

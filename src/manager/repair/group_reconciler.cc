@@ -16,6 +16,7 @@
 #include "manager/state/rollback_evidence.h"
 #include "manager/state/unrepaired_groups.h"
 #include "manager/state/volume_copy.h"
+#include "manager/state/volume_description.h"
 
 namespace steadydisk {
 namespace {
@@ -50,11 +51,13 @@ bool is_unresponsive(const NodeState& node) {
          (node.is_up() && node.statistics.device_delay_us() >= kHungDeviceDelayUs);
 }
 
-SnapshotUpdate make_snapshot_update(const VolumeState& volume) {
+SnapshotUpdate make_snapshot_update(const ClusterState& state, const GroupEntry& group) {
+  const VolumeState& volume = *group.volume;
   const proto::VolumeRecord& record = volume.record;
   const auto base = volume.snapshots.find(record.import_state().base_snapshot());
   const SnapshotEpoch base_epoch = base == volume.snapshots.end() ? 0 : base->second.epoch();
   SnapshotUpdate update{record.snapshot_epoch(), volume.live_epochs, record.size_bytes()};
+  update.description = make_description(state, group);
   if (!record.has_catalog_mark()) {
     update.import_mark = {record.import_version(), base_epoch};
     return update;
@@ -665,7 +668,7 @@ void GroupReconciler::commit_volume_operations(GroupEntry& group) {
   if (volume.record.is_snapshot_update_pending() && may_update_snapshots &&
       is_due(GroupEntry::kSnapshots, volume.snapshot_revision)) {
     start_commit(group, GroupEntry::kSnapshots, volume.snapshot_revision,
-                 make_snapshot_update(volume));
+                 make_snapshot_update(state_, group));
   }
 }
 

@@ -319,7 +319,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       *reply.mutable_key_status() = get_key_status(context_);
       return AdminTasks{};
     case proto::AdminRequest::kLabelVolume:
-      return label_volume(context_, request.label_volume(), reply).map(make_no_tasks);
+      return label_volume(context_, request.label_volume(), reply);
     case proto::AdminRequest::kShareSnapshots:
       return share_snapshots(context_, request.share_snapshots()).map(make_no_tasks);
     case proto::AdminRequest::kListGateways:

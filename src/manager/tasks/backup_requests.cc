@@ -15,6 +15,7 @@
 #include "manager/tasks/snapshot_protection.h"
 #include "manager/tasks/snapshot_space.h"
 #include "manager/tasks/volume_tasks.h"
+#include "manager/state/volume_description.h"
 
 namespace steadydisk {
 namespace {
@@ -33,7 +34,7 @@ void fill_access(const ClusterState& state, const VolumeState& volume, const Sna
   fill_volume_layout(volume, assignment);
   assignment.set_grant(grant);
   for (const proto::SnapshotRecord* snapshot : snapshots) {
-    add_snapshot_export(*snapshot, assignment);
+    *assignment.add_snapshots() = make_snapshot_export(*snapshot);
     *reply.add_snapshots() = make_snapshot_info(state, volume, *snapshot);
   }
   reply.set_volume_access(access.SerializeAsString());

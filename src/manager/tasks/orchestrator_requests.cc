@@ -8,6 +8,8 @@
 #include "base/export_name.h"
 #include "catalog/record_limits.h"
 #include "manager/registry/cluster_version.h"
+#include "manager/state/group_health.h"
+#include "manager/state/volume_description.h"
 #include "manager/tasks/clone_space.h"
 #include "manager/tasks/listing.h"
 
@@ -17,6 +19,24 @@ namespace {
 constexpr FormatVersion kOrchestratorVersion = 4;
 // A volume's record is saved whole at each change.
 constexpr size_t kMaxLabelBytes = 1024;
+
+class StoreDescriptionTask final : public AdminTask {
+ public:
+  StoreDescriptionTask(const AdminContext& context, const VolumeState& volume)
+      : AdminTask(context, volume.record.name()),
+        volume_id_(volume.record.id()),
+        revision_(volume.snapshot_revision) {}
+
+  Outcome advance_task(bool is_expired) override {
+    const VolumeState* volume = state_.find_volume(volume_id_);
+    return volume == nullptr ? Result<>{}
+                             : wait_for_description(state_, *volume, revision_, is_expired);
+  }
+
+ private:
+  VolumeId volume_id_;
+  uint64_t revision_;
+};
 
 }  // namespace
 
@@ -58,15 +78,42 @@ Result<> apply_labels(const LeaderContext& context,
   return {};
 }
 
-Result<> label_volume(const LeaderContext& context, const proto::LabelVolume& request,
-                      proto::AdminReply& reply) {
-  return find_ready_volume(context.state, request.name()).and_then([&](VolumeState* volume) {
-    return apply_labels(context, request.labels(), volume->record).map([&] {
-      context.state.save_volume(*volume);
-      context.state.publish_volume(*volume);
-      *reply.add_volumes() = make_volume_info(context.state, *volume, /*with_groups=*/false);
-    });
+TaskOutcome wait_for_description(const ClusterState& state, const VolumeState& volume,
+                                 uint64_t revision, bool is_expired) {
+  if (has_stored_description(volume, revision)) {
+    return Result<>{};
+  }
+  return wait_or_fail(is_expired, [&] {
+    return fmt::format("the nodes have not stored the labels of volume '{}': {}",
+                       volume.record.name(), describe_stalled_volume(state, volume));
   });
+}
+
+Result<AdminTasks> label_volume(const AdminContext& context, const proto::LabelVolume& request,
+                                proto::AdminReply& reply) {
+  ClusterState& state = context.state;
+  return find_ready_volume(state, request.name())
+      .and_then([&](VolumeState* volume) -> Result<AdminTasks> {
+        // The next merge could replace the labels with those of the lost catalog.
+        if (volume->record.has_incomplete_merge()) {
+          return make_error(ErrorCode::kUnavailable,
+                            "too few copies of volume '{}' have reported since a catalog restore",
+                            request.name());
+        }
+        const bool had_description = needs_description(state, volume->record);
+        return apply_labels(context, request.labels(), volume->record).map([&] {
+          AdminTasks tasks;
+          if (had_description || needs_description(state, volume->record)) {
+            state.request_snapshot_update(*volume);
+            tasks.push_back(std::make_unique<StoreDescriptionTask>(context, *volume));
+          } else {
+            state.save_volume(*volume);
+          }
+          state.publish_volume(*volume);
+          *reply.add_volumes() = make_volume_info(state, *volume, /*with_groups=*/false);
+          return tasks;
+        });
+      });
 }
 
 Result<> share_snapshots(const LeaderContext& context, const proto::ShareSnapshots& request) {

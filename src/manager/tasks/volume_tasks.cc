@@ -3,6 +3,7 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_copy.h"
+#include "manager/state/volume_description.h"
 #include "manager/tasks/backup_requests.h"
 #include "manager/tasks/clone_space.h"
 #include "manager/tasks/growth_checks.h"
@@ -214,7 +215,11 @@ class CreateVolumeTask final : public AdminTask {
     if (Outcome recorded =
             gate_.check_volume_ready(*volume, VolumeAction::kAcknowledgeClone, is_expired);
         volume->record.is_ready()) {
-      return recorded;
+      const bool awaits_description =
+          recorded && *recorded && needs_description(state_, volume->record) &&
+          volume->record.create_request_id() == record_.create_request_id();
+      return awaits_description ? wait_for_description(state_, *volume, /*revision=*/1, is_expired)
+                                : recorded;
     }
     return wait_or_fail(is_expired, [&] {
       const Result<> capacity = context_.planner.check_capacity(1);
@@ -304,6 +309,7 @@ class CreateVolumeTask final : public AdminTask {
       record_.set_initial_snapshot_epoch(record_.snapshot_epoch());
     }
     record_.set_lacks_origin_evidence(record_.has_origin());
+    record_.set_is_snapshot_update_pending(needs_description(state_, record_));
     VolumeState& volume =
         state_.add_volume(record_, [&] { return context_.planner.plan_new_group().value(); });
     if (record_.has_import_state()) {

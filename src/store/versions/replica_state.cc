@@ -36,6 +36,10 @@ size_t get_image_bytes(const std::optional<T>& value) {
   return value ? sizeof(T) : 0;
 }
 
+size_t get_image_bytes(const std::optional<VolumeDescription>& description) {
+  return description ? sizeof(description) + description->message.size() : 0;
+}
+
 // The size of the optional also covers the version prefix that its value gives the record.
 size_t get_image_bytes(const Fence& fence) {
   return sizeof(fence.layout) + get_image_bytes(fence.revert_intent) +
@@ -46,7 +50,7 @@ VersionUsage get_entry_usage(const LogEntry& entry, const SlotList& slots) {
   const size_t variable_bytes = std::visit(
       Overloaded{[](const SnapshotUpdate& update) {
                    return get_image_bytes(update.live_epochs) +
-                          get_image_bytes(update.catalog_mark);
+                          get_image_bytes(update.catalog_mark) + get_image_bytes(update.description);
                  },
                  [](const Membership& membership) { return get_image_bytes(membership); },
                  [](const Fence& fence) { return get_image_bytes(fence); },
@@ -100,7 +104,7 @@ VersionUsage ReplicaState::get_usage() const {
   usage.replace_part({}, partial_copy_usage_);
   size_t record_bytes =
       kReplicaImageBytes + get_image_bytes(applied_state_.head.membership) +
-      get_image_bytes(applied_state_.head.catalog_mark) +
+      get_image_bytes(applied_state_.head.catalog_mark) + get_image_bytes(applied_state_.head.description) +
       get_image_bytes(applied_state_.head.fence) + get_history_bytes(applied_state_) +
       get_image_bytes(metadata_.gaps) + get_image_bytes(metadata_.fill.indexes) +
       get_image_bytes(metadata_.unrepaired_blocks) + metadata_.label.wrapped_key.size();

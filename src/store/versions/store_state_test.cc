@@ -295,6 +295,7 @@ TEST(ImageAccountTest, CoversAReplicaWithEveryOptionalField) {
     head.fence.revert_epoch = 1;
     if (has_mark) {
       head.catalog_mark = CatalogMark{.pending_grant = PendingGrant{}};
+      head.description = VolumeDescription{.message = std::string(1000, 'x')};
     } else {
       head.fence.revert_intent = RevertIntent{};
       head.fence.handover_grant = 1;
@@ -316,10 +317,11 @@ TEST(ImageAccountTest, CoversEachOperation) {
       Fence{.revert_epoch = 1, .handover_grant = 1},
       BaseCopyEnd{},
       Membership{.spare = {1, 1}},
-      SnapshotUpdate{.catalog_mark = CatalogMark{.pending_grant = PendingGrant{}}}};
+      SnapshotUpdate{.catalog_mark = CatalogMark{.pending_grant = PendingGrant{}}},
+      SnapshotUpdate{.description = VolumeDescription{.message = std::string(1000, 'x')}}};
   for (const Operation& operation : operations) {
     change::DefineReplica replica{kMemberId, 1};
-    replica.state.head.catalog_mark = CatalogMark{};  // Selects the newest version's encoding.
+    replica.state.head.description.emplace();  // Selects the newest version's encoding.
     StoreState state;
     measure_slack_bytes(state, replica);
     const SlotList slots(std::holds_alternative<Mutation>(operation) ? 1 : 0, Slot{1});
