@@ -127,6 +127,7 @@ void fill_response(const proto::AdminReply& reply, v1::ListTenantsResponse& resp
     tenant.set_name(info.name());
     tenant.set_provisioned_bytes(info.provisioned_bytes());
     tenant.set_used_bytes(info.used_bytes());
+    tenant.set_is_used_bytes_incomplete(info.is_used_bytes_incomplete());
     tenant.set_volume_count(info.volume_count());
     tenant.set_snapshot_count(info.snapshot_count());
     tenant.set_max_provisioned_bytes(info.quota().provisioned_bytes());

@@ -67,7 +67,7 @@ std::vector<TableRow> make_tenant_rows(
     rows.push_back(
         {tenant.name(),
          format_usage(tenant.provisioned_bytes(), quota.provisioned_bytes(), format_size),
-         format_size(tenant.used_bytes()),
+         tenant.is_used_bytes_incomplete() ? "unknown" : format_size(tenant.used_bytes()),
          format_usage(tenant.volume_count(), quota.volume_count(), format_count),
          format_usage(tenant.snapshot_count(), quota.snapshot_count(), format_count)});
   }

@@ -81,10 +81,16 @@ void ManagerLink::open_channel(Endpoint& endpoint) {
                        &endpoint](const Error& error) { reopen_channel(endpoint, error.message); },
       });
   // A manager that expects TLS reports the mismatch only in reply to some bytes.
+  send_greeting(endpoint);
+  restart_silence_timer(endpoint);
+}
+
+void ManagerLink::send_greeting(Endpoint& endpoint) {
+  endpoint.announced_certificate_expiry = runtime_.network.get_certificate_expiry();
   proto::ToManager greeting;
   *greeting.mutable_software() = describe_software(runtime_.versions);
+  greeting.set_certificate_expiry_unix_seconds(endpoint.announced_certificate_expiry);
   endpoint.channel->send(make_control_frame(greeting));
-  restart_silence_timer(endpoint);
 }
 
 void ManagerLink::handle_message(Endpoint& endpoint, const Message& message) {
@@ -124,6 +130,9 @@ void ManagerLink::handle_leader_message(Endpoint& endpoint, const proto::FromMan
   }
   last_leader_time_ = runtime_.loop.get_time();
   restart_silence_timer(endpoint);
+  if (endpoint.announced_certificate_expiry != runtime_.network.get_certificate_expiry()) {
+    send_greeting(endpoint);
+  }
   if (leader_ == nullptr) {
     select_leader(endpoint);
   }

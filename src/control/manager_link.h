@@ -52,11 +52,13 @@ class ManagerLink {
     Timer timer;  // The silence timeout while there is a channel, otherwise the connect delay.
     std::unique_ptr<Channel> channel;
     uint32_t failure_count = 0;
+    int64_t announced_certificate_expiry = 0;
     std::string last_error;
     proto::FromManager::NotLeader not_leader;  // The last one on `channel`.
   };
 
   void open_channel(Endpoint& endpoint);
+  void send_greeting(Endpoint& endpoint);
   void handle_message(Endpoint& endpoint, const Message& message);
   void handle_leader_message(Endpoint& endpoint, const proto::FromManager& message);
   void select_leader(Endpoint& leader);

@@ -78,7 +78,8 @@ proto::SnapshotName parse_snapshot_id(const std::string& id) {
   return name;
 }
 
-CallResult<uint64_t> reserve_journal_space(const spec::CreateVolumeRequest& request, uint64_t size_bytes) {
+CallResult<uint64_t> reserve_journal_space(const spec::CreateVolumeRequest& request,
+                                           uint64_t size_bytes) {
   const bool is_formatted =
       !request.has_volume_content_source() &&
       std::ranges::any_of(request.volume_capabilities(), &spec::VolumeCapability::has_mount);

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kUnpublishTimeout = 10s;
 constexpr Duration kPollInterval = 50ms;
+// A later request outdates an abort. A manager of 0.3.0 gives the same code without a migration.
+constexpr int kMaxRefusedAbortCount = 3;
 
 proto::AdminRequest make_migration(const std::string& volume,
                                    proto::MigrateVolumes::Action action) {
@@ -20,25 +22,18 @@ proto::AdminRequest make_migration(const std::string& volume,
   return request;
 }
 
-proto::AdminRequest make_forced_abort(const std::string& volume) {
+proto::AdminRequest make_forced_abort(const std::string& volume, const std::string& node_id) {
   proto::AdminRequest request = make_migration(volume, proto::MigrateVolumes::ABORT);
   request.mutable_migrate_volumes()->set_force(true);
+  request.mutable_migrate_volumes()->set_unpublished_gateway(node_id);
   return request;
-}
-
-// The manager can still hold the migration of a plugin that has died, and shows no destination for
-// it until it starts. Without any migration, the abort fails with FAILED_PRECONDITION.
-CallResult<> cancel_pending_migration(ClusterClient& cluster, const VolumeView& volume) {
-  const auto reply = cluster.change_volume(volume, make_forced_abort(volume.info.name()));
-  return reply || has_code(reply, grpc::FAILED_PRECONDITION) ? CallResult<>()
-                                                             : tl::unexpected(reply.error());
 }
 
 // Empty if the volume belongs to other nodes.
 std::optional<proto::AdminRequest> plan_removal(const proto::VolumeInfo& volume,
                                                 const std::string& node_id) {
   if (!node_id.empty() && node_id == volume.standby_gateway()) {
-    return make_forced_abort(volume.name());
+    return make_forced_abort(volume.name(), node_id);
   }
   if (node_id == volume.gateway() && !volume.standby_gateway().empty()) {
     return make_migration(volume.name(), proto::MigrateVolumes::FINISH);
@@ -99,6 +94,7 @@ CallResult<> unpublish_volume(ClusterClient cluster,
                               const spec::ControllerUnpublishVolumeRequest& request) {
   const auto deadline = std::chrono::steady_clock::now() + kUnpublishTimeout;
   std::optional<proto::VolumeInfo> previous_info;
+  int refused_abort_count = 0;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     const CallResult<VolumeView> volume = cluster.get_volume(request.volume_id());
     if (!volume) {
@@ -118,9 +114,23 @@ CallResult<> unpublish_volume(ClusterClient cluster,
       if (!has_code(result, grpc::FAILED_PRECONDITION)) {
         return result;
       }
+    } else if (request.node_id() == volume->info.released_gateway()) {
+      return {};
     } else if (!volume->info.has_pending_fence()) {
-      return volume->info.standby_gateway().empty() ? cancel_pending_migration(cluster, *volume)
-                                                    : CallResult<>();
+      if (!volume->info.standby_gateway().empty()) {
+        return {};
+      }
+      // The migration of a plugin that has died can be pending in the manager, which shows no
+      // destination for it, or on its way there.
+      result =
+          cluster.change_volume(*volume, make_forced_abort(volume->info.name(), request.node_id()))
+              .map([](const auto&) {});
+      if (!has_code(result, grpc::FAILED_PRECONDITION)) {
+        return result;
+      }
+      if (++refused_abort_count == kMaxRefusedAbortCount) {
+        return {};
+      }
     } else {
       result =
           make_call_error(grpc::UNAVAILABLE, "volume '{}' may not be fenced from node '{}' yet",

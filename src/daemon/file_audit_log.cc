@@ -66,7 +66,8 @@ Result<> append_text(const std::filesystem::path& path, std::string text) {
   if (!file.is_valid()) {
     return make_system_error(errno, "open the audit log", path.string());
   }
-  if (ends_inside_line(file)) {
+  // The check at the start writes nothing, so that it passes on a full file system.
+  if (!text.empty() && ends_inside_line(file)) {
     text.insert(0, "\n");
   }
   return write_bytes(file, path, std::as_bytes(std::span(text))).and_then([&]() -> Result<> {

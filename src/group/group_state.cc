@@ -102,9 +102,8 @@ void GroupHead::apply_entry(const LogEntry& entry) {
                             import_mark = update.import_mark;
                             catalog_mark = update.catalog_mark;
                           }
-                          if (update.description &&
-                              (!description ||
-                               update.description->revision >= description->revision)) {
+                          if (update.description && (!description || update.description->revision >=
+                                                                         description->revision)) {
                             description = update.description;
                           }
                         },

@@ -91,7 +91,13 @@ class Network {
     return connect(address);
   }
   // Resolves the host name in the background, so that a later connect() needs no name server.
-  virtual void prefetch_address(const std::string& /*address*/) {}
+  // Until a lookup succeeds, the numeric `fallback_addresses` stand in for a failed or slow one.
+  virtual void prefetch_address(const std::string& /*address*/,
+                                const std::vector<std::string>& /*fallback_addresses*/) {}
+  // The sorted result of the last successful lookup, without starting one. Empty if there is none.
+  virtual std::vector<std::string> list_resolved_addresses(const std::string& /*address*/) const {
+    return {};
+  }
   virtual Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) = 0;
 

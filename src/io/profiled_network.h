@@ -17,7 +17,13 @@ class ProfiledNetwork final : public Network {
   void set_profile(const NetworkProfile& profile);
 
   std::unique_ptr<Connection> connect(const std::string& address) override;
-  void prefetch_address(const std::string& address) override { network_.prefetch_address(address); }
+  void prefetch_address(const std::string& address,
+                        const std::vector<std::string>& fallback_addresses) override {
+    network_.prefetch_address(address, fallback_addresses);
+  }
+  std::vector<std::string> list_resolved_addresses(const std::string& address) const override {
+    return network_.list_resolved_addresses(address);
+  }
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
 

@@ -34,6 +34,13 @@ class Leader final : public ControlServer::Observer {
   void handle_message(ConnectionId id, const proto::ToManager& message) override;
   void handle_close(ConnectionId id) override;
   bool is_snapshot_shared(const std::string& volume, const std::string& snapshot) override;
+  bool is_answered(const PeerIdentity& caller, const proto::AdminRequest& request) override {
+    return admin_.get_ledger().is_answered(caller, request);
+  }
+  bool is_repeated_creation(const PeerIdentity& caller,
+                            const proto::AdminRequest& request) override {
+    return admin_.get_ledger().is_repeated_creation(caller, request);
+  }
 
  private:
   struct Registration {

@@ -52,7 +52,8 @@ void Manager::start_campaign() {
       // The failure that ends the leader can also end DNS.
       [this](const proto::NodeRecord& node) {
         if (!node.is_replaced()) {
-          runtime_.network.prefetch_address(node.address());
+          runtime_.network.prefetch_address(
+              node.address(), {node.resolved_addresses().begin(), node.resolved_addresses().end()});
         }
       });
   election_->start_campaign(

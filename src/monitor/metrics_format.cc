@@ -149,7 +149,9 @@ void add_tenants(const proto::ClusterStatus& status, MetricSet& metrics) {
     const proto::TenantQuota& quota = tenant.quota();
     add_value("tenant_provisioned_bytes", "The sum of its volumes' sizes.",
               tenant.provisioned_bytes());
-    add_value("tenant_used_bytes", "Space that one copy of its data uses.", tenant.used_bytes());
+    if (!tenant.is_used_bytes_incomplete()) {
+      add_value("tenant_used_bytes", "Space that one copy of its data uses.", tenant.used_bytes());
+    }
     add_value("tenant_volumes", "Its volumes.", tenant.volume_count());
     add_value("tenant_snapshots", "Its snapshots.", tenant.snapshot_count());
     add_value("tenant_max_provisioned_bytes", "The quota, or 0.", quota.provisioned_bytes());
@@ -178,6 +180,10 @@ void add_control_hosts(const proto::ClusterStatus& status, MetricSet& metrics) {
   };
   for (const proto::ManagerInfo& manager : status.managers()) {
     add_process("manager", manager.name(), manager);
+  }
+  for (const proto::ClientCertificate& client : status.client_certificates()) {
+    metrics.add_certificate_expiry(client.certificate_expiry_unix_seconds(), client.role(),
+                                   client.name());
   }
   for (const proto::EtcdMemberInfo& member : status.etcd_members()) {
     add_process("etcd", member.endpoint(), member);

@@ -22,6 +22,7 @@ MetricsServer::MetricsServer(Runtime runtime, std::vector<std::string> manager_a
     : runtime_(runtime), client_(runtime, std::move(manager_addresses), kStatusTimeouts) {}
 
 Result<> MetricsServer::listen_on(const std::string& address) {
+  listen_address_ = address;
   return runtime_.network
       .listen(address, [this](auto connection) { accept_connection(std::move(connection)); })
       .map([this](std::unique_ptr<Listener> listener) { listener_ = std::move(listener); });
@@ -78,6 +79,12 @@ void MetricsServer::handle_status(const Result<proto::AdminReply>& reply) {
     return;
   }
   status_reply_ = *reply;
+  // A manager cannot tell an exporter from a person with its role.
+  proto::ClientCertificate& certificate =
+      *status_reply_->mutable_status()->add_client_certificates();
+  certificate.set_role("exporter");
+  certificate.set_name(listen_address_);
+  certificate.set_certificate_expiry_unix_seconds(runtime_.network.get_certificate_expiry());
   fetch_volume_counters("");
 }
 

@@ -38,6 +38,7 @@ class MetricsServer {
   static void send_response(Scrape& scrape, std::string_view status, const Buffer& body);
 
   Runtime runtime_;
+  std::string listen_address_;
   AdminClient client_;
   bool is_status_requested_ = false;
   std::optional<proto::AdminReply> status_reply_;  // With the pages of counters so far.

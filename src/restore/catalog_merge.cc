@@ -45,7 +45,7 @@ class CatalogMerge {
       const std::vector<proto::GroupRecord> old_groups = entry->second.groups;
       const bool is_kept = !was_deleted(entry->second, evidence) &&
                            merge_volume(entry->second, evidence, unix_seconds, version,
- catalog_.cluster->is_from_backup());
+                                        catalog_.cluster->is_from_backup());
       restore_failure_marks(catalog_, old_groups, entry->second.groups);
       entry = is_kept ? std::next(entry) : volumes_.erase(entry);
     }

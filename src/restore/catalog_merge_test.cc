@@ -129,6 +129,23 @@ TEST_F(CatalogMergeTest, DescribedLabelsReplaceOnlyThoseOfABackup) {
   EXPECT_GT(merge_next_id(), 9000000000000000);
 }
 
+// A catalog from an earlier backup has replaced the recorded group, whose members were not deleted.
+TEST_F(CatalogMergeTest, GroupThatHasServedReplacesAnUnusedOne) {
+  add_answer(4,
+             "replicas { group_id: 200 member_id: 201 generation: 1 grant: 1 volume_size_bytes: "
+             "4096 voters { id: 201 node_id: 4 } label { volume_id: 10 } }");
+  const auto merge_group_id = [&] {
+    return merge_inventory(get_catalog(), get_inventory(), 0, 0).stripes.at(0).groups(0).id();
+  };
+  EXPECT_EQ(merge_group_id(), 200);
+  get_catalog().volumes.front().set_grant(1);
+  EXPECT_EQ(merge_group_id(), 20) << "the recorded members are silent, and may have served too";
+  add_quorum_answer("");
+  EXPECT_EQ(merge_group_id(), 200);
+  add_quorum_answer("volume_size_bytes: 4096");
+  EXPECT_EQ(merge_group_id(), 20);
+}
+
 TEST_F(CatalogMergeTest, StaleMemberOfAFinishedCloneDoesNotEraseIt) {
   add_answer(4,
              "replicas { group_id: 20 member_id: 24 generation: 1 is_copying: true "

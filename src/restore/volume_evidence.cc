@@ -12,6 +12,9 @@ auto get_service_rank(const proto::ReplicaInventory& replica) {
                     replica.generation(), replica.group_id());
 }
 
+// Only a ready group gets a snapshot update, and one precedes each attach and follows each resize.
+bool has_served(const proto::ReplicaInventory& replica) { return replica.volume_size_bytes() != 0; }
+
 void add_replica(VolumeEvidence& evidence, const proto::ReplicaInventory& replica) {
   const proto::ReplicaLabel& label = replica.label();
   std::set<uint64_t> snapshot_sizes(replica.live_sizes().begin(), replica.live_sizes().end());
@@ -58,9 +61,13 @@ const proto::GroupPlacement* VolumeEvidence::find_placement(uint32_t index) cons
 
 void select_groups(const VolumeRecords& records, int silent_node_count, VolumeEvidence& evidence) {
   std::map<uint64_t, int> member_counts;  // By group id.
+  std::set<uint64_t> served_group_ids;
   std::map<uint32_t, const proto::ReplicaInventory*> highest_ranked;
   for (const proto::ReplicaInventory* replica : evidence.replicas) {
     ++member_counts[replica->group_id()];
+    if (has_served(*replica)) {
+      served_group_ids.insert(replica->group_id());
+    }
     auto*& best = highest_ranked[replica->label().group_index()];
     best = best == nullptr || get_service_rank(*replica) > get_service_rank(*best) ? replica : best;
   }
@@ -68,8 +75,13 @@ void select_groups(const VolumeRecords& records, int silent_node_count, VolumeEv
     if (index < records.get_ready_group_count() && records.groups[index].generation() != 0) {
       // A catalog from an earlier backup may have placed it again while it was still unused.
       const uint64_t recorded_id = records.groups[index].id();
+      const proto::ReplicaInventory& other = *highest_ranked.at(index);
+      if (has_served(other) && !served_group_ids.contains(recorded_id) &&
+          (member_counts[recorded_id] > 0 || other.grant() > records.volume.grant())) {
+        return other.group_id();  // The recorded members may have outlived their replacement.
+      }
       if (member_counts[recorded_id] + silent_node_count >= 2 ||
-          member_counts[highest_ranked.at(index)->group_id()] < 2) {
+          member_counts[other.group_id()] < 2) {
         return recorded_id;
       }
     }

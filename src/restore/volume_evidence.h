@@ -30,8 +30,8 @@ struct VolumeEvidence {
   std::vector<const proto::ReplicaInventory*> replicas;
   std::map<std::string, const proto::VolumeAssignment*> assignments;  // By gateway.
   // select_groups() derives these.
-  std::map<uint32_t, Group> groups;  // By group index.
-  std::vector<uint64_t> sizes;       // That the volume has had, or was about to have.
+  std::map<uint32_t, Group> groups;      // By group index.
+  std::vector<uint64_t> sizes;           // That the volume has had, or was about to have.
   proto::VolumeDescription description;  // Empty unless the first group has one.
 
   // The largest that a gateway exports, or zero.

@@ -9,6 +9,7 @@
 #include "catalog/deleted_runs.h"
 #include "catalog/grant_margin.h"
 #include "catalog/id_ranges.h"
+#include "catalog/limit_order.h"
 #include "catalog/revert_intent.h"
 #include "group/layout.h"
 #include "group/log_entry.h"
@@ -390,7 +391,8 @@ void record_superseded_logs(proto::VolumeRecord& volume, const VolumeEvidence& e
 
 void merge_limits(proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
   for (const auto& [gateway, assignment] : evidence.assignments) {
-    if (assignment->limit_stamp_id() > volume.limit_stamp().id() && !volume.are_limits_newest()) {
+    if (has_later_limits(*assignment, volume)) {
+      volume.clear_are_limits_newest();
       *volume.mutable_limits() = assignment->limits();
       volume.clear_limit_stamp();
       volume.mutable_limit_stamp()->set_id(assignment->limit_stamp_id());
@@ -398,8 +400,8 @@ void merge_limits(proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
   }
 }
 
-// The stamps of two catalogs have no order. So the groups replace labels that a request has set only
-// if no request can have followed the restore. A gateway can be outdated, and never does.
+// The stamps of two catalogs have no order. So the groups replace labels that a request has set
+// only if no request can have followed the restore. A gateway can be outdated, and never does.
 void recover_labels(proto::VolumeRecord& volume, const VolumeEvidence& evidence,
                     bool is_record_from_backup) {
   if (const proto::VolumeDescription& description = evidence.description;

@@ -27,8 +27,12 @@ class TlsNetwork final : public Network {
 
   std::unique_ptr<Connection> connect(const std::string& address) override;
   std::unique_ptr<Connection> connect_to_manager(const std::string& address) override;
-  void prefetch_address(const std::string& address) override {
-    transport_.prefetch_address(address);
+  void prefetch_address(const std::string& address,
+                        const std::vector<std::string>& fallback_addresses) override {
+    transport_.prefetch_address(address, fallback_addresses);
+  }
+  std::vector<std::string> list_resolved_addresses(const std::string& address) const override {
+    return transport_.list_resolved_addresses(address);
   }
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;

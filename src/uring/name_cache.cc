@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -58,6 +59,14 @@ std::shared_ptr<CacheEntry> get_entry(const std::string& address) {
   return entry ? entry : entry = std::make_shared<CacheEntry>();
 }
 
+std::vector<std::string> format_addresses(const std::vector<SocketAddress>& addresses) {
+  std::set<std::string> fields;
+  for (const SocketAddress& address : addresses) {
+    fields.insert(address.format_address());
+  }
+  return {fields.begin(), fields.end()};
+}
+
 // Each line of the file has a name, and then its addresses.
 class StoredNames {
  public:
@@ -68,23 +77,13 @@ class StoredNames {
     for (std::string name, line; text >> name && std::getline(text, line);) {
       lines_[name] = line;
       std::istringstream fields(line);
-      const std::shared_ptr<CacheEntry> entry = get_entry(name);
-      const std::lock_guard entry_lock(entry->mutex);
-      for (std::string field; fields >> field;) {
-        if (const auto literal = resolve_address(field, NameLookup::kForbidden)) {
-          entry->stored_addresses.push_back(literal->front());
-        }
-      }
+      set_stored_addresses(name, {std::istream_iterator<std::string>(fields), {}});
     }
   }
 
   // A failure only makes the next start depend on a name server.
   void save_addresses(const std::string& name, const std::vector<SocketAddress>& addresses) {
-    std::set<std::string> fields;
-    for (const SocketAddress& address : addresses) {
-      fields.insert(address.format_address());
-    }
-    const std::string line = fmt::format(" {}", fmt::join(fields, " "));
+    const std::string line = fmt::format(" {}", fmt::join(format_addresses(addresses), " "));
     const std::lock_guard lock(mutex_);
     if (path_.empty() || std::exchange(lines_[name], line) == line) {
       return;
@@ -186,6 +185,23 @@ void record_connect_result(const std::string& name, const SocketAddress& address
 }
 
 void store_name_cache(const std::filesystem::path& path) { get_stored_names()->load_file(path); }
+
+void set_stored_addresses(const std::string& name, const std::vector<std::string>& addresses) {
+  const std::shared_ptr<CacheEntry> entry = get_entry(name);
+  const std::lock_guard lock(entry->mutex);
+  entry->stored_addresses.clear();
+  for (const std::string& address : addresses) {
+    if (const auto literal = resolve_address(address, NameLookup::kForbidden)) {
+      entry->stored_addresses.push_back(literal->front());
+    }
+  }
+}
+
+std::vector<std::string> list_lookup_result(const std::string& name) {
+  const std::shared_ptr<CacheEntry> entry = get_entry(name);
+  const std::lock_guard lock(entry->mutex);
+  return format_addresses(entry->addresses);
+}
 
 void prefetch_addresses(const std::vector<std::string>& addresses) {
   std::vector<CachedAddresses> lookups;

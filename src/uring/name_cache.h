@@ -31,6 +31,9 @@ void record_connect_result(const std::string& name, const SocketAddress& address
 // Keeps the cache in `path`, so that a restart needs no name server. Call once, before any lookup.
 // A stored address is used only if the first lookup fails or is slow. It blocks.
 void store_name_cache(const std::filesystem::path& path);
+// For a process that stores them elsewhere. Both lists are numeric, and the second is sorted.
+void set_stored_addresses(const std::string& name, const std::vector<std::string>& addresses);
+std::vector<std::string> list_lookup_result(const std::string& name);
 
 // Looks up the host names in parallel, and blocks until each first lookup has ended.
 void prefetch_addresses(const std::vector<std::string>& addresses);

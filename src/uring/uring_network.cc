@@ -278,7 +278,15 @@ std::unique_ptr<Connection> UringNetwork::connect(const std::string& address) {
   return std::make_unique<UringConnection>(std::move(socket));
 }
 
-void UringNetwork::prefetch_address(const std::string& address) { find_cached_addresses(address); }
+void UringNetwork::prefetch_address(const std::string& address,
+                                    const std::vector<std::string>& fallback_addresses) {
+  set_stored_addresses(address, fallback_addresses);
+  find_cached_addresses(address);
+}
+
+std::vector<std::string> UringNetwork::list_resolved_addresses(const std::string& address) const {
+  return list_lookup_result(address);
+}
 
 Result<std::unique_ptr<Listener>> UringNetwork::listen(
     const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) {

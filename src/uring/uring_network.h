@@ -19,7 +19,9 @@ class UringNetwork final : public Network {
   explicit UringNetwork(UringEventLoop& loop) : loop_(loop) {}
 
   std::unique_ptr<Connection> connect(const std::string& address) override;
-  void prefetch_address(const std::string& address) override;
+  void prefetch_address(const std::string& address,
+                        const std::vector<std::string>& fallback_addresses) override;
+  std::vector<std::string> list_resolved_addresses(const std::string& address) const override;
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
 

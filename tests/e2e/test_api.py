@@ -6,8 +6,10 @@ from collections import Counter
 
 import pytest
 
+from support.api import ApiClient
 from support.api_cluster import ApiCluster
 from support.cluster import MIB, assert_failure, run_program, run_steadydisk, wait_until
+from support.process_cluster import ProcessCluster
 
 
 @pytest.fixture
@@ -327,3 +329,62 @@ def test_flood_is_refused_without_the_manager_and_spares_other_callers(secure):
     assert sum(call.done() and call.code().name == "UNAVAILABLE"
                and "too many concurrent requests" in call.details() for call in calls) == 500 - 32
     assert other.get_code("ListVolumes") == "OK"
+
+
+def test_request_id_is_not_reused_with_another_revision(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    api = ApiClient(cluster.add_api_daemon(), None)
+    cluster.stack.callback(api.channel.close)
+    cluster.create_attached_volume("db", MIB)
+    api.change_volume("DetachVolume", "db", request_id="detach", force=True)
+    # A client that has lost the reply reads the volume again.
+    api.change_volume("DetachVolume", "db", request_id="detach", force=True)
+    api.change_volume("AttachVolume", "db", request_id="attach", gateway="gateway-0")
+
+    code = api.get_code("DetachVolume", name="db", request_id="detach", force=True,
+                        expected_revision=api.read_revision("db"))
+    assert code == "INVALID_ARGUMENT"
+
+
+def test_new_leader_reports_no_partial_tenant_usage(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    cluster.run_command("tenant", "set", "red")
+    cluster.create_attached_volume("red/db", MIB)
+    cluster.write_export("red/db", b"1" * MIB)
+
+    def get_usage() -> tuple[int, bool]:
+        tenant, = cluster.query_json("tenant", "list")
+        return tenant["used_bytes"], tenant.get("is_used_bytes_incomplete", False)
+    wait_until(lambda: get_usage() == (MIB, False), "the nodes have reported the write")
+    nodes = cluster.list_names("node")
+    cluster.kill_processes("manager-0", *nodes)
+    cluster.start_process("manager-0")
+    assert get_usage() == (0, True)
+    for node in nodes:
+        cluster.start_process(node)
+    wait_until(lambda: get_usage() == (MIB, False), "the nodes have returned")
+    cluster.kill_processes("manager-0")
+    cluster.start_process("manager-0")
+    assert get_usage() == (MIB, False)
+
+
+def test_unwritable_audit_log_changes_no_answer(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    (log_path := cluster.directory / "audit.log").write_text('{"audit_ver')
+    cluster.start_cluster(nodes=3, manager_settings={"audit_log": log_path})
+    assert log_path.read_text() == '{"audit_ver', "a start must need no free space"
+    api = ApiClient(cluster.add_api_daemon(), None)
+    cluster.stack.callback(api.channel.close)
+    creation = dict(request_id="first", name="db", size_bytes=MIB)
+    volume = api.call_method("CreateVolume", **creation)
+    wait_until(lambda: '"succeeded"' in log_path.read_text(), "the outcome is audited")
+    log_path.unlink()
+    log_path.mkdir()
+
+    assert api.call_method("CreateVolume", **creation) == volume
+    assert api.get_code("CreateVolume", request_id="second", name="log",
+                        size_bytes=MIB) == "UNAVAILABLE"
+    assert [volume.name for volume in api.list_items("volumes")] == ["db"]
+    assert any("audit" in cause for cause in cluster.get_status()["causes"])

@@ -162,11 +162,16 @@ def test_tenant_clones_only_a_shared_image(secure, admin):
         assert client.get_code(method, **fields) == "PERMISSION_DENIED", method
     assert {get_clone_code("v2"), get_clone_code("v3"), get_clone_code("v1", "missing")
             } == {"PERMISSION_DENIED"}
-    assert get_clone_code("v1") == "OK"
+    creation = dict(request_id="clone", name="guest/root", source_volume="debian",
+                    source_snapshot="v1")
+    assert client.get_code("CreateVolume", **creation) == "OK"
     assert attach_and_connect(client, "guest/root", "gateway-1").pread(512, 0).rstrip() == b"image"
     secure.cluster.run_command("snapshot", "unshare", "debian@v1")
     secure.cluster.run_command("snapshot", "share", "debian@v2")
     assert (get_clone_code("v1"), get_clone_code("v2")) == ("PERMISSION_DENIED", "ALREADY_EXISTS")
+    assert client.get_code("CreateVolume", **creation) == "OK"
+    for change in ({"name": "guest/second"}, {"request_id": "other"}):
+        assert client.get_code("CreateVolume", **{**creation, **change}) == "PERMISSION_DENIED"
 
 
 def test_encrypted_snapshot_cannot_be_shared(make_cluster):

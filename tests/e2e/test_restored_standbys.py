@@ -42,6 +42,14 @@ def test_catalog_restore_reports_a_lost_demotion(make_cluster: MakeCluster) -> N
 
     assert_failure(result, "standby that a catalog restore has lost")
     assert any("lost the standby" in cause for cause in causes), causes
+    for command in (("snapshot", "create", *GROUP, "mixed"),
+                    ("backup", "create", *GROUP, "first", *OFFSITE)):
+        assert_failure(target.run_command(*command, check=False), "catalog restore has lost")
+    target.run_command("volume", "create", "other", "--size", MIB)
+    target.run_command("snapshot", "schedule", "set", "all", "--all", "--every", "1s", "--keep", 9)
+    wait_until(lambda: len(target.query_json("snapshot", "list", "other")) > 1, "two runs are due")
+    assert "all" not in [snapshot["schedule"] for name in NAMES
+                         for snapshot in target.query_json("snapshot", "list", name)]
     target.run_command("standby", "remove", *GROUP)
     target.run_command("volume", "attach", *NAMES, "--gateway", "gateway-0")
     assert not any("standby" in cause for cause in target.get_status()["causes"])
@@ -64,3 +72,16 @@ def test_resumed_standby_reports_only_a_recovery_point_that_exists(
     result = target.run_command("standby", "promote", "db", check=False)
 
     assert result.returncode == 0 or snapshot is None, f"{snapshot=}, but {result.stderr}"
+
+
+def test_lost_standby_without_its_name_is_not_demoted(make_cluster: MakeCluster) -> None:
+    source, target = start_sites(make_cluster)
+    source.create_attached_volume("db", MIB)
+    create_backup(source, "db@first")
+    backup_path = back_up_catalog(target)
+    target.run_command("standby", "create", "db", *OFFSITE, *MAX_LAG)
+    target.run_command("catalog", "restore", backup_path)
+    name, = (volume["name"] for volume in target.query_json("volume", "list"))
+
+    assert_failure(target.run_command("standby", "demote", name, *OFFSITE, *MAX_LAG, check=False),
+                   "standby create")

@@ -92,3 +92,14 @@ def test_resent_abort_does_not_make_a_later_fence_fail(process_cluster: ProcessC
 
     error = fence.communicate(timeout=TIMEOUT_SECONDS)[1]
     expect_true("another request" not in error, error)
+
+
+def test_snapshot_succeeds_after_a_manager_restart_without_dns(
+        isolated_cluster: ProcessCluster) -> None:
+    cluster = isolated_cluster
+    start_cluster_with_node_names(cluster).response_code = SERVER_FAILURE
+    cluster.kill_processes("manager-0", "manager-1")
+    cluster.start_process("manager-0")
+    cluster.get_status()
+
+    expect_success(run_with_timeout(cluster, "snapshot", "create", "disk@after"))

@@ -3,10 +3,8 @@
 import os
 import time
 
-from e2e.test_name_resolution import SERVER_FAILURE
-from faults.test_leader_changes import start_cluster_with_node_names
-from known_issues.expectations import expect_success, expect_true, fails_always, fails_sometimes
-from known_issues.steps import create_disk, run_with_timeout, start_program
+from known_issues.expectations import expect_true, fails_sometimes
+from known_issues.steps import create_disk, start_program
 from support.cluster import BINARY, MIB
 from support.process_cluster import ProcessCluster
 
@@ -25,15 +23,3 @@ def test_stalled_export_keeps_its_snapshot(process_cluster: ProcessCluster) -> N
 
     result = cluster.run_command("snapshot", "delete", "disk@monday", check=False)
     expect_true(result.returncode != 0, "the snapshot is deleted without --force")
-
-
-@fails_always
-def test_snapshot_succeeds_after_a_manager_restart_without_dns(
-        isolated_cluster: ProcessCluster) -> None:
-    cluster = isolated_cluster
-    start_cluster_with_node_names(cluster).response_code = SERVER_FAILURE
-    cluster.kill_processes("manager-0", "manager-1")
-    cluster.start_process("manager-0")
-    cluster.get_status()
-
-    expect_success(run_with_timeout(cluster, "snapshot", "create", "disk@after"))

@@ -7,7 +7,6 @@ import time
 
 from known_issues.expectations import expect_success, expect_true, fails_always, fails_sometimes
 from known_issues.steps import BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, create_disk
-from support.api import ApiClient
 from support.cluster import MIB, connect_new_client
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
@@ -49,18 +48,3 @@ def test_closed_snapshot_connection_blocks_no_deletion_after_a_gateway_crash(
     time.sleep(2)
 
     expect_success(cluster.run_command("snapshot", "delete", "db@monday", check=False))
-
-
-@fails_always
-def test_request_id_is_not_reused_with_another_revision(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    api = ApiClient(cluster.add_api_daemon(), None)
-    cluster.stack.callback(api.channel.close)
-    cluster.create_attached_volume("db", MIB)
-    api.change_volume("DetachVolume", "db", request_id="detach", force=True)
-    api.change_volume("AttachVolume", "db", request_id="attach", gateway="gateway-0")
-
-    code = api.get_code("DetachVolume", name="db", request_id="detach", force=True,
-                        expected_revision=api.read_revision("db"))
-    expect_true(code == "INVALID_ARGUMENT", f"the call gives {code=}")

@@ -44,6 +44,7 @@ void GatewayManagerSession::send_registration() {
     version.set_grant(assignment.grant());
     version.set_snapshot_epoch(assignment.snapshot_epoch());
     version.set_limit_stamp_id(assignment.limit_stamp_id());
+    version.set_overriding_limit_stamp_id(assignment.overriding_limit_stamp_id());
   }
   link_->send(message);
 }

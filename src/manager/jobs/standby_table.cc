@@ -4,6 +4,7 @@
 
 #include "catalog/revert_intent.h"
 #include "control/standby_rules.h"
+#include "manager/state/volume_guards.h"
 
 namespace steadydisk {
 
@@ -165,6 +166,17 @@ Result<> StandbyTable::check_not_standby(const std::string& volume_name) const {
   return make_error(ErrorCode::kFailedPrecondition,
                     "volume '{}' is a standby; promote it first, or clone its snapshot",
                     volume_name);
+}
+
+Result<> StandbyTable::check_not_lost(const std::string& volume_name) const {
+  Result<> result;
+  if (VolumeState* volume = context_.state.find_volume(volume_name);
+      volume != nullptr && volume->record.gateway().empty()) {
+    for (const VolumeState* peer : context_.state.list_epoch_peers(*volume)) {
+      result = result.and_then([&] { return check_standby_not_lost(peer->record); });
+    }
+  }
+  return result;
 }
 
 bool StandbyTable::is_in_cut(const VolumeState& volume,

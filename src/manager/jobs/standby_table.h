@@ -55,6 +55,12 @@ class StandbyTable {
   std::map<uint64_t, StandbyEntry>& get_entries() { return entries_; }
   const std::map<uint64_t, StandbyEntry>& get_entries() const { return entries_; }
   StandbyEntry* find_by_volume(const std::string& name) const;
+  // Fails if a catalog restore has lost the standby of this volume or of its consistency group.
+  Result<> check_not_lost(const std::string& volume_name) const;
+  // Such a volume is omitted where a request or a schedule selects several.
+  bool is_standby_or_lost(const std::string& volume_name) const {
+    return find_by_volume(volume_name) != nullptr || !check_not_lost(volume_name);
+  }
   StandbyEntry* find_by_consistency_group(const std::string& name) const;
   // With the fields of a listing.
   proto::Standby describe_standby(const StandbyEntry& entry) const;

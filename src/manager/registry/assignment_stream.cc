@@ -29,6 +29,7 @@ void fill_volume_properties(const proto::VolumeRecord& record,
   assignment.set_snapshot_epoch(record.snapshot_epoch());
   *assignment.mutable_limits() = record.limits();
   assignment.set_limit_stamp_id(record.limit_stamp().id());
+  assignment.set_overriding_limit_stamp_id(record.overriding_limit_stamp_id());
 }
 
 // Omits the groups.

@@ -153,6 +153,15 @@ void mark_reported_group(ClusterState& state, GroupEntry& group) {
   state.mark_group_dirty(group, group.record.retired().empty() ? kRoutine : urgency);
 }
 
+void record_resolved_addresses(const LeaderContext& context, proto::NodeRecord& record) {
+  const std::vector<std::string> addresses =
+      context.runtime.network.list_resolved_addresses(record.address());
+  if (!addresses.empty() && !std::ranges::equal(addresses, record.resolved_addresses())) {
+    record.mutable_resolved_addresses()->Assign(addresses.begin(), addresses.end());
+    context.state.get_writer().put_record(record);
+  }
+}
+
 }  // namespace
 
 NodeRegistry::NodeRegistry(const LeaderContext& context)
@@ -377,7 +386,12 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   record.set_name(request.name());
   record.set_host(request.host());
   record.set_rack(request.rack());
+  if (record.address() != request.address()) {
+    record.clear_resolved_addresses();
+  }
   record.set_address(request.address());
+  context_.runtime.network.prefetch_address(
+      record.address(), {record.resolved_addresses().begin(), record.resolved_addresses().end()});
   record.set_store_id(request.store_id());
   record.set_capacity_bytes(request.capacity_bytes());
   const bool is_new_session = std::ranges::count(record.recent_starts(), request.session_id(),
@@ -473,6 +487,7 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
     node->record.clear_former_disk();
     context_.state.get_writer().put_record(node->record);
   }
+  record_resolved_addresses(context_, node->record);
   node->failure = heartbeat.failure();
   node->presence.record_duplicate_report(heartbeat.duplicate_location());
   node->statistics = heartbeat.statistics();

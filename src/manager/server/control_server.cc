@@ -110,6 +110,26 @@ size_t ControlServer::count_incompatible_peers() const {
   });
 }
 
+void ControlServer::add_client_certificates(proto::ClusterStatus& status) const {
+  std::map<std::pair<PeerRole, std::string_view>, int64_t> expiry_times;
+  for (const auto& [id, peer] : peers_) {
+    if (const int64_t expiry = peer.certificate_expiry_unix_seconds;
+        peer.identity != nullptr && !peer.rejection_time && expiry != 0 &&
+        (peer.identity->role == PeerRole::kWorker || peer.identity->role == PeerRole::kApi)) {
+      int64_t& first_expiry =
+          expiry_times.try_emplace({peer.identity->role, peer.identity->name}, expiry)
+              .first->second;
+      first_expiry = std::min(first_expiry, expiry);
+    }
+  }
+  for (const auto& [identity, expiry] : expiry_times) {
+    proto::ClientCertificate& certificate = *status.add_client_certificates();
+    certificate.set_role(std::string(get_role_name(identity.first)));
+    certificate.set_name(std::string(identity.second));
+    certificate.set_certificate_expiry_unix_seconds(expiry);
+  }
+}
+
 void ControlServer::accept_connection(std::unique_ptr<Connection> connection) {
   const ConnectionId id = next_id_++;
   peers_[id].identity = connection->get_peer_identity();
@@ -134,6 +154,7 @@ void ControlServer::handle_message(ConnectionId id, const Message& message) {
   const auto request = parse_control_frame<proto::ToManager>(message);
   if (request && request->body_case() == proto::ToManager::BODY_NOT_SET) {
     peer.software = get_announced_software(*request);
+    peer.certificate_expiry_unix_seconds = request->certificate_expiry_unix_seconds();
     return;  // ManagerLink opens each connection with it.
   }
   if (!request || peer.is_waiting) {
@@ -144,8 +165,10 @@ void ControlServer::handle_message(ConnectionId id, const Message& message) {
   const PeerIdentity caller = peer.identity != nullptr
                                   ? identify_caller(*peer.identity, request->admin_request())
                                   : PeerIdentity();
-  const auto is_shared = [this](const std::string& volume, const std::string& snapshot) {
-    return observer_->is_snapshot_shared(volume, snapshot);
+  // A repetition keeps the permission of its first attempt, since it clones nothing more.
+  const auto is_shared = [&](const std::string& volume, const std::string& snapshot) {
+    return observer_->is_snapshot_shared(volume, snapshot) ||
+           observer_->is_repeated_creation(caller, request->admin_request());
   };
   const Result<> permission = peer.identity != nullptr
                                   ? authorize_control_message(caller, *request, is_shared)
@@ -170,15 +193,29 @@ void ControlServer::handle_message(ConnectionId id, const Message& message) {
 
 void ControlServer::handle_audit_result(ConnectionId id, const proto::ToManager& request,
                                         const Result<>& result) {
-  if (const auto peer = peers_.find(id); peer == peers_.end() || peer->second.rejection_time) {
-    auditor_.discard_request(request.admin_request().request_id());
-  } else if (result) {
+  audit_error_ = result ? "" : result.error().message;
+  const proto::AdminRequest& admin_request = request.admin_request();
+  const auto peer = peers_.find(id);
+  if (peer == peers_.end() || peer->second.rejection_time) {
+    auditor_.discard_request(admin_request.request_id());
+    return;
+  }
+  const PeerIdentity* identity = peer->second.identity;
+  if (result ||
+      observer_->is_answered(identity != nullptr ? identify_caller(*identity, admin_request)
+                                                 : PeerIdentity{PeerRole::kAdmin},
+                             admin_request)) {
     observer_->handle_message(id, request);
-  } else {
+  } else if (!admin_request.retry_key().empty() || admin_request.issue_clock().is_resent()) {
+    // Any other code would be final, although another attempt of the request can take effect.
     send_failure(
         id, request,
-        {result.error().code, "the request was not run, because the manager cannot audit it: " +
-                                  result.error().message});
+        {ErrorCode::kUnavailable,
+         "this attempt was not run, because the manager cannot audit it: " + audit_error_});
+  } else {
+    send_failure(id, request,
+                 {result.error().code,
+                  "the request was not run, because the manager cannot audit it: " + audit_error_});
   }
 }
 

@@ -23,6 +23,15 @@ class ControlServer {
     // Not called for close_connection().
     virtual void handle_close(ConnectionId id) = 0;
     virtual bool is_snapshot_shared(const std::string& volume, const std::string& snapshot) = 0;
+    // These two are as in RequestLedger.
+    virtual bool is_answered(const PeerIdentity& /*caller*/,
+                             const proto::AdminRequest& /*request*/) {
+      return false;
+    }
+    virtual bool is_repeated_creation(const PeerIdentity& /*caller*/,
+                                      const proto::AdminRequest& /*request*/) {
+      return false;
+    }
 
    protected:
     ~Observer() = default;
@@ -54,6 +63,9 @@ class ControlServer {
   size_t count_served_daemons(Instant threshold) const;
   // The connected programs that are older than the previous release.
   size_t count_incompatible_peers() const;
+  void add_client_certificates(proto::ClusterStatus& status) const;
+  // Why the last change could not be audited. Empty if it could.
+  const std::string& get_audit_error() const { return audit_error_; }
   // What a connection gets while there is no observer.
   void set_not_leader_message(proto::FromManager::NotLeader message) {
     not_leader_ = std::move(message);
@@ -66,6 +78,8 @@ class ControlServer {
     const PeerIdentity* identity = nullptr;  // The channel owns it. Null without TLS.
     bool is_waiting = true;                  // For an observer.
     proto::SoftwareVersion software;
+    int64_t certificate_expiry_unix_seconds =
+        0;  // As announced, since a renewal keeps the session.
     Instant accept_time;
     Instant last_message_time = Instant::min();  // For the observer.
   };
@@ -82,6 +96,7 @@ class ControlServer {
 
   Runtime runtime_;
   RequestAuditor auditor_;
+  std::string audit_error_;
   Observer* observer_ = nullptr;
   std::unique_ptr<Listener> listener_;
   std::map<ConnectionId, Peer> peers_;

@@ -53,6 +53,22 @@ std::string describe_pending_fence(ClusterState& state, const VolumeState& volum
                                      : "it is down; start it, or use `gateway fence`");
 }
 
+std::string get_released_gateway(const ClusterState& state, const VolumeState& volume) {
+  const proto::VolumeRecord& record = volume.record;
+  const std::string& name = record.migration().destination();
+  if (!has_migration_outcome(record, proto::MigrationRecord::ABORTING) ||
+      record.migration().released_grant() != record.last_standby_grant() ||
+      !state.get_gateways().contains(name) || !state.get_gateways().at(record.gateway()).is_down) {
+    return "";
+  }
+  const GatewayState& destination = state.get_gateways().at(name);
+  return destination.is_up() && destination.heartbeat.applied_revision() != 0 &&
+                 destination.heartbeat.applied_revision() >= destination.get_pending_revision() &&
+                 list_gateway_alarms(destination, {}).empty()
+             ? name
+             : "";
+}
+
 std::vector<std::string> list_gateway_alarms(const GatewayState& gateway,
                                              std::span<const VolumeState* const> volumes) {
   std::vector<std::string> alarms;

@@ -21,6 +21,8 @@ inline uint64_t get_highest_grant(const VolumeState& volume) {
 Result<> check_not_migrating(const VolumeState& volume);
 // Says what a pending fence or renewal waits for, for an error message.
 std::string describe_pending_fence(ClusterState& state, const VolumeState& volume);
+// As in VolumeInfo. A gateway with an alarm may have failed to save the export's removal.
+std::string get_released_gateway(const ClusterState& state, const VolumeState& volume);
 // Omits the alarms about other volumes, whose names a tenant must not learn.
 std::vector<std::string> list_gateway_alarms(const GatewayState& gateway,
                                              std::span<const VolumeState* const> volumes);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "catalog/catalog_mark.h"
+#include "catalog/limit_order.h"
 #include "catalog/revert_intent.h"
 #include "group/layout.h"
 #include "manager/state/attachment_state.h"
@@ -75,8 +76,8 @@ bool is_newer_assignment(const ClusterState& state, const VolumeState& volume,
                          const proto::RegisterGateway::AssignmentVersion& version) {
   return !volume.record.is_ready() || version.grant() > get_highest_grant(volume) ||
          version.snapshot_epoch() > volume.record.snapshot_epoch() ||
-         (version.limit_stamp_id() > volume.record.limit_stamp().id() &&
-          !state.was_id_issued(version.limit_stamp_id()) && !volume.record.are_limits_newest());
+         (has_later_limits(version, volume.record) &&
+          !state.was_id_issued(version.limit_stamp_id()));
 }
 
 std::optional<std::string> find_gateway_evidence(ClusterState& state,

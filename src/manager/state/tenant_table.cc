@@ -9,6 +9,7 @@ void TenantUsage::replace_part(const TenantUsage& old_part, const TenantUsage& n
   volume_count += new_part.volume_count - old_part.volume_count;
   snapshot_count += new_part.snapshot_count - old_part.snapshot_count;
   used_bytes += new_part.used_bytes - old_part.used_bytes;
+  unreported_group_count += new_part.unreported_group_count - old_part.unreported_group_count;
 }
 
 const proto::TenantQuota* TenantTable::find_quota(std::string_view tenant) const {
@@ -30,9 +31,17 @@ void TenantTable::account_volume(const VolumeState& volume) {
     for (const GroupEntry& group : volume.groups) {
       const auto* largest = std::ranges::max_element(group.reports, {}, &MemberReport::used_bytes);
       usage.used_bytes += largest != group.reports.end() ? largest->used_bytes : 0;
+      usage.unreported_group_count +=
+          group.is_ready() && std::ranges::none_of(group.reports, &MemberReport::is_complete) ? 1
+                                                                                              : 0;
     }
   }
   set_volume_usage(volume, usage);
+}
+
+bool TenantTable::has_unreported_groups(const VolumeState& volume) const {
+  const auto entry = volume_usages_.find(volume.record.id());
+  return entry != volume_usages_.end() && entry->second.unreported_group_count != 0;
 }
 
 void TenantTable::remove_volume(const VolumeState& volume) {
@@ -88,6 +97,7 @@ void TenantTable::list_tenants(std::string_view name,
     info.set_name(tenant_name);
     info.set_provisioned_bytes(tenant.usage.provisioned_bytes);
     info.set_used_bytes(tenant.usage.used_bytes);
+    info.set_is_used_bytes_incomplete(tenant.usage.unreported_group_count != 0);
     info.set_volume_count(tenant.usage.volume_count);
     info.set_snapshot_count(tenant.usage.snapshot_count);
     *info.mutable_quota() = tenant.quota.value_or(proto::TenantQuota());

@@ -13,6 +13,7 @@ struct TenantUsage {
   uint64_t volume_count = 0;
   uint64_t snapshot_count = 0;
   uint64_t used_bytes = 0;
+  uint64_t unreported_group_count = 0;  // Ready groups without the report of a complete copy.
 
   void replace_part(const TenantUsage& old_part, const TenantUsage& new_part);
 };
@@ -27,6 +28,7 @@ class TenantTable {
 
   // Call after each change of the volume's size or snapshots. It also refreshes used_bytes.
   void account_volume(const VolumeState& volume);
+  bool has_unreported_groups(const VolumeState& volume) const;
   void remove_volume(const VolumeState& volume);
   // Fails with kNoSpace if `added` exceeds a quota of the tenant of `volume_name`.
   Result<> check_quota(std::string_view volume_name, const TenantUsage& added) const;

@@ -20,10 +20,24 @@ inline Result<> check_origin_not_lost(const proto::VolumeRecord& record) {
   return {};
 }
 
+// A standby finds its source by name.
+inline Result<> check_standby_name_not_lost(const proto::VolumeRecord& record) {
+  if (!record.is_lost_standby() || record.name() != fmt::format("recovered-{}", record.id())) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "volume '{0}' belonged to a standby that a catalog restore has lost, with its name; delete "
+      "it and run `steadydisk standby create` to follow the source again, or run `steadydisk "
+      "standby remove {0}` to use the present contents, which may be from different snapshots in "
+      "different volumes",
+      record.name());
+}
+
 // The standby's volumes may be at different snapshots of their source.
 inline Result<> check_standby_not_lost(const proto::VolumeRecord& record) {
-  if (!record.is_lost_standby()) {
-    return {};
+  if (Result<> named = check_standby_name_not_lost(record); !named || !record.is_lost_standby()) {
+    return named;
   }
   return make_error(
       ErrorCode::kFailedPrecondition,

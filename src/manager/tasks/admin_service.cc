@@ -303,9 +303,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kChangeTenant:
       return tenants_.change_tenant(request).map(make_no_tasks);
     case proto::AdminRequest::kListTenants:
-      context_.state.get_tenants().list_tenants(request.list_tenants().name(),
-                                                *reply.mutable_tenants());
-      return AdminTasks{};
+      return plan_tenant_listing(context_, request.list_tenants().name());
     case proto::AdminRequest::kFinalizeUpgrade:
       return plan_upgrade_finalization(context_, request.finalize_upgrade());
     case proto::AdminRequest::kGetCatalogClock:

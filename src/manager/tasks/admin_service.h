@@ -35,6 +35,7 @@ class AdminService {
     dispatcher_.load_records(contents);
     standby_driver_.schedule_step();
   }
+  const RequestLedger& get_ledger() const { return ledger_; }
 
  private:
   struct RunningTask {

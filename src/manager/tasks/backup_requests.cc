@@ -9,13 +9,13 @@
 #include "manager/registry/node_registry.h"
 #include "manager/state/group_health.h"
 #include "manager/state/names.h"
+#include "manager/state/volume_description.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/snapshot_protection.h"
 #include "manager/tasks/snapshot_space.h"
 #include "manager/tasks/volume_tasks.h"
-#include "manager/state/volume_description.h"
 
 namespace steadydisk {
 namespace {

@@ -311,6 +311,10 @@ class StatusService::StatusBuilder {
     }
     add_lost_standbys();
     context_.control_hosts.add_control_hosts(status_);
+    context_.server.add_client_certificates(status_);
+    if (const std::string& error = context_.server.get_audit_error(); !error.empty()) {
+      add_cause("the manager could not audit the last change: {}", error);
+    }
     for (const proto::DuplicateProcess& duplicate : status_.duplicate_processes()) {
       add_cause("a second process with the identity of {} {} was refused: {}", duplicate.role(),
                 duplicate.name(), duplicate.location());
@@ -368,7 +372,7 @@ class StatusService::StatusBuilder {
       is_degraded_ = true;
       add_cause(
           "a catalog restore has lost the standby of volumes {}; run `standby demote` or "
-          "`standby remove`",
+          "`standby remove`, or if their names are lost too, delete them and run `standby create`",
           format_name_set(names));
     }
   }

@@ -248,6 +248,10 @@ Result<Jobs> plan_kind(ClusterState& state, const RepositoryTable::Entry& reposi
 // The other site would take a backup of such contents for the successor of its own.
 Result<> check_no_backup_precedes_demotion(const StandbyTable& standbys, const proto::Job& job) {
   for (const proto::JobVolume& volume : job.volumes()) {
+    if (Result<> known = job.has_backup() ? standbys.check_not_lost(volume.name()) : Result<>();
+        !known) {
+      return known;
+    }
     const StandbyEntry* entry = standbys.find_by_volume(volume.name());
     if (!job.has_backup() || entry == nullptr || entry->record.repository() != job.repository() ||
         is_demotion_snapshot(volume.snapshot())) {

@@ -40,6 +40,9 @@ class LimitTask final : public AdminTask {
       }
       const GatewayState* gateway = state_.find_gateway(volume->record.gateway());
       volume->record.set_are_limits_newest(gateway != nullptr && gateway->presence.session_id == 0);
+      if (volume->record.are_limits_newest()) {
+        volume->record.set_overriding_limit_stamp_id(volume->record.limit_stamp().id());
+      }
       state_.save_volume(*volume);
       state_.publish_volume(*volume);
       wait_.emplace().add_gateways(context_, volume->gateway_names);

@@ -220,6 +220,7 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   *info.mutable_limits() = volume.record.limits();
   *info.mutable_labels() = volume.record.labels();
   info.set_has_pending_fence(has_pending_fence(volume.record));
+  info.set_released_gateway(get_released_gateway(state, volume));
   info.set_snapshot_count(volume.snapshots.size());
   info.set_is_revert_aborted(is_revert_aborted(volume.record));
   if (const proto::LatestRevert& revert = get_latest_revert(volume.record);

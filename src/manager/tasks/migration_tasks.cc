@@ -411,6 +411,7 @@ class AbortCheck {
         is_forced_(is_forced),
         pending_change_(volume.pending_changes.add_change({PendingChange::kAbort})) {}
 
+  bool is_released() const { return is_released_; }
   void end_query() { query_.reset(); }
   Result<> check_not_cancelled(const VolumeState& volume) {
     return pending_change_->check_not_cancelled(volume.record.name()).or_else([&](const Error&) {
@@ -420,6 +421,7 @@ class AbortCheck {
 
   // A standby that has written runs the guest, and so may one that does not answer.
   AdminTask::Outcome poll_check(bool is_expired) {
+    is_released_ = false;
     VolumeState* volume = context_.state.find_volume(volume_id_);
     if (volume == nullptr) {
       return Result<>{};
@@ -453,6 +455,7 @@ class AbortCheck {
                         "gateway '{}'",
                         volume->record.name(), standby.name);
     }
+    is_released_ = true;
     return Result<>{};
   }
 
@@ -462,16 +465,18 @@ class AbortCheck {
   bool is_forced_;
   std::shared_ptr<const PendingChange> pending_change_;
   std::optional<ReleaseQuery> query_;
+  bool is_released_ = false;
 };
 
 class AbortMigrationTask final : public MigrationTask {
  public:
-  AbortMigrationTask(const AdminContext& context, VolumeState& volume, bool is_forced,
+  AbortMigrationTask(const AdminContext& context, VolumeState& volume, const Request& request,
                      std::shared_ptr<UnanimousCheck<AbortCheck>> checks)
       : MigrationTask(context, volume),
-        is_forced_(is_forced),
+        is_forced_(request.force()),
+        unpublished_gateway_(request.force() ? request.unpublished_gateway() : ""),
         checks_(std::move(checks)),
-        check_(checks_->add_check(context, volume, is_forced)) {}
+        check_(checks_->add_check(context, volume, request.force())) {}
 
  private:
   Outcome advance_migration(VolumeState& volume, bool is_expired) override {
@@ -481,6 +486,10 @@ class AbortMigrationTask final : public MigrationTask {
       }
       check_.end_query();
       migration_id_ = volume.record.migration().id();
+    }
+    if (!unpublished_gateway_.empty() &&
+        unpublished_gateway_ == get_released_gateway(state_, volume)) {
+      return Result<>{};
     }
     if (Outcome fenced = wait_for_fences(volume, is_expired); !fenced || !*fenced) {
       return fenced;
@@ -510,7 +519,7 @@ class AbortMigrationTask final : public MigrationTask {
     }
     if (is_migrating(volume)) {
       const std::vector names{volume.record.gateway(), volume.record.standby_gateway()};
-      change_migration(state_, volume, attachment_event::AbortMigration{});
+      change_migration(state_, volume, attachment_event::AbortMigration{check_.is_released()});
       gateway_wait_.add_gateways(context_, names);
       return Result<>{};
     }
@@ -535,10 +544,17 @@ class AbortMigrationTask final : public MigrationTask {
   }
 
   bool is_forced_;
+  std::string unpublished_gateway_;
   std::shared_ptr<UnanimousCheck<AbortCheck>> checks_;
   AbortCheck& check_;
   GatewayWait gateway_wait_;
 };
+
+bool is_already_unpublished(const proto::VolumeRecord& record, const Request& request) {
+  return request.action() == Request::ABORT && !request.unpublished_gateway().empty() &&
+         request.unpublished_gateway() != record.gateway() && record.standby_gateway().empty() &&
+         !has_pending_fence(record);
+}
 
 Result<> check_request(ClusterState& state, VolumeState& volume, const Request& request) {
   switch (request.action()) {
@@ -566,6 +582,9 @@ Result<AdminTasks> plan_migration(const AdminContext& context, const Request& re
   }
   for (VolumeState* volume : *volumes) {
     if (Result<> allowed = check_request(state, *volume, request); !allowed) {
+      if (volumes->size() == 1 && is_already_unpublished(volume->record, request)) {
+        return AdminTasks{};
+      }
       return tl::unexpected(allowed.error());
     }
   }
@@ -582,7 +601,7 @@ Result<AdminTasks> plan_migration(const AdminContext& context, const Request& re
       tasks.push_back(std::make_unique<FinishMigrationTask>(context, *volume));
     } else {
       tasks.push_back(
-          std::make_unique<AbortMigrationTask>(context, *volume, request.force(), abort_checks));
+          std::make_unique<AbortMigrationTask>(context, *volume, request, abort_checks));
     }
   }
   return tasks;

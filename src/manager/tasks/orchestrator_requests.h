@@ -12,7 +12,7 @@ Result<> apply_labels(const LeaderContext& context,
 TaskOutcome wait_for_description(const ClusterState& state, const VolumeState& volume,
                                  uint64_t revision, bool is_expired);
 Result<AdminTasks> label_volume(const AdminContext& context, const proto::LabelVolume& request,
-                      proto::AdminReply& reply);
+                                proto::AdminReply& reply);
 Result<> share_snapshots(const LeaderContext& context, const proto::ShareSnapshots& request);
 void list_gateways(const ClusterState& state, proto::AdminReply& reply);
 Result<> get_capacity(ClusterState& state, const proto::GetCapacity& request,

@@ -99,6 +99,9 @@ void add_certificate_cause(proto::ClusterStatus& status, int64_t unix_seconds) {
   for (const proto::GatewayInfo& gateway : status.gateways()) {
     check_expiry("gateway", gateway.name(), gateway.statistics());
   }
+  for (const proto::ClientCertificate& client : status.client_certificates()) {
+    check_expiry(client.role().c_str(), client.name(), client);
+  }
   if (!names.empty()) {
     status.add_causes(fmt::format("certificates expire within {} days: {}", kCertificateWarningDays,
                                   format_name_list(names)));

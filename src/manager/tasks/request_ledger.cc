@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/utf8.h"
 #include "manager/registry/cluster_version.h"
+#include "manager/tasks/request_order.h"
 
 namespace steadydisk {
 namespace {
@@ -20,6 +21,14 @@ uint64_t hash_parameters(proto::AdminRequest request) {
   request.clear_caller();
   const std::string bytes = request.SerializeAsString();
   return compute_hash(std::as_bytes(std::span(bytes)));
+}
+
+proto::RequestRecord make_record(const PeerIdentity& caller, const proto::AdminRequest& request) {
+  proto::RequestRecord record;
+  record.set_caller(fmt::format("{}:{}", get_role_name(caller.role), caller.name));
+  record.set_retry_key(request.retry_key());
+  record.set_parameter_hash(hash_parameters(request));
+  return record;
 }
 
 // The first attempt found its subjects, or it would have recorded kNotFound as its answer.
@@ -75,10 +84,7 @@ Result<> RequestLedger::handle_request(ConnectionId id, const PeerIdentity& call
   if (Result<> allowed = require_cluster_version(context_, 2, "a request id"); !allowed) {
     return allowed;
   }
-  proto::RequestRecord record;
-  record.set_caller(fmt::format("{}:{}", get_role_name(caller.role), caller.name));
-  record.set_retry_key(key);
-  record.set_parameter_hash(hash_parameters(request));
+  proto::RequestRecord record = make_record(caller, request);
   const Waiter waiter{id, request.request_id()};
 
   const auto found = entries_.find(make_key(record));
@@ -98,6 +104,15 @@ Result<> RequestLedger::handle_request(ConnectionId id, const PeerIdentity& call
     return make_error(ErrorCode::kInvalidArgument,
                       "request id '{}' was used for a request with other parameters", key);
   } else if (entry->record.has_reply()) {
+    // A client that has lost the reply may pass a newer revision too. But after such a change, the
+    // recorded success would claim a state that its caller knows to have ended.
+    if (has_seen_undoing_change(context_.state, request, entry->record.request_id(),
+                                entry->record.reply().revision())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the request with id '{}' has succeeded, and another has undone it before "
+                        "expected_revision={}; use a new id to make the change again",
+                        key, request.issue_clock().next_id());
+    }
     send_reply(waiter, entry->record.reply());
     return {};
   } else if (entry->waiters.size() == kMaxWaiterCount) {
@@ -124,6 +139,33 @@ Result<> RequestLedger::handle_request(ConnectionId id, const PeerIdentity& call
                 [this, entry](const proto::AdminReply& reply) { finish_request(*entry, reply); });
   }
   return {};
+}
+
+const proto::RequestRecord* RequestLedger::find_record(const PeerIdentity& caller,
+                                                       const proto::AdminRequest& request) const {
+  const proto::RequestRecord expected = make_record(caller, request);
+  const auto found = entries_.find(make_key(expected));
+  return found != entries_.end() &&
+                 found->second.record.parameter_hash() == expected.parameter_hash()
+             ? &found->second.record
+             : nullptr;
+}
+
+bool RequestLedger::is_answered(const PeerIdentity& caller,
+                                const proto::AdminRequest& request) const {
+  const proto::RequestRecord* record = find_record(caller, request);
+  return record != nullptr && record->has_reply();
+}
+
+bool RequestLedger::is_repeated_creation(const PeerIdentity& caller,
+                                         const proto::AdminRequest& request) const {
+  const proto::RequestRecord* record = find_record(caller, request);
+  return record != nullptr && request.has_create_volumes() &&
+         (record->has_reply() ||
+          std::ranges::all_of(request.create_volumes().names(), [&](const std::string& name) {
+            const VolumeState* volume = context_.state.find_volume(name);
+            return volume != nullptr && volume->record.create_request_id() == record->request_id();
+          }));
 }
 
 void RequestLedger::record_undone_creation(uint64_t create_request_id) {

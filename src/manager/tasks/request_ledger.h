@@ -34,6 +34,10 @@ class RequestLedger {
   // Unless it fails, the ledger replies on connection `id`.
   Result<> handle_request(ConnectionId id, const PeerIdentity& caller, proto::AdminRequest request,
                           Runner run_request);
+  // True if handle_request() would answer from its record, and run nothing.
+  bool is_answered(const PeerIdentity& caller, const proto::AdminRequest& request) const;
+  // True if `request` repeats a creation of volumes that is answered, or whose volumes all exist.
+  bool is_repeated_creation(const PeerIdentity& caller, const proto::AdminRequest& request) const;
   // Call before deleting an object for a user. If the request that created it has no recorded
   // answer, its repetitions fail from now on, instead of creating the object again.
   void record_undone_creation(uint64_t create_request_id);
@@ -48,6 +52,9 @@ class RequestLedger {
     std::vector<Waiter> waiters;  // Nonempty while the request runs.
   };
 
+  // Null unless the caller has used the id with these parameters.
+  const proto::RequestRecord* find_record(const PeerIdentity& caller,
+                                          const proto::AdminRequest& request) const;
   Entry& insert_record(proto::RequestRecord record);
   void finish_request(Entry& entry, proto::AdminReply reply);
   void record_reply(Entry& entry, const proto::AdminReply& reply);

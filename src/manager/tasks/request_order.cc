@@ -389,6 +389,23 @@ Result<> check_request_order(ClusterState& state, const Request& request,
   return {};
 }
 
+bool has_seen_undoing_change(ClusterState& state, const Request& request, uint64_t request_id,
+                             uint64_t reply_revision) {
+  if (!request.issue_clock().is_expected_revision() || reply_revision == 0) {
+    return false;
+  }
+  Request answered = request;
+  answered.set_request_id(request_id);
+  answered.mutable_issue_clock()->set_next_id(reply_revision);
+  return std::ranges::any_of(
+      SubjectResolver(state, answered, describe_request(answered)).take_subjects(),
+      [&](const Subject& subject) {
+        return !subject.is_newer && subject.stamp != nullptr &&
+               has_later_conflict(answered, *subject.stamp) &&
+               subject.stamp->id() < request.issue_clock().next_id();
+      });
+}
+
 bool is_resent_across(const Request& request, uint64_t id) {
   return request.issue_clock().is_resent() && request.retry_key().empty() &&
          id >= request.issue_clock().next_id();

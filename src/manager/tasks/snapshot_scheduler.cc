@@ -149,7 +149,7 @@ std::vector<VolumeState*> list_scheduled_volumes(const AdminContext& context,
                                                  const proto::Schedule& schedule) {
   std::vector<VolumeState*> volumes = list_selected_volumes(context.state, schedule);
   std::erase_if(volumes, [&](const VolumeState* volume) {
-    return context.jobs->standbys.find_by_volume(volume->record.name()) != nullptr;
+    return context.jobs->standbys.is_standby_or_lost(volume->record.name());
   });
   return volumes;
 }

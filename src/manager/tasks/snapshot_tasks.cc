@@ -264,7 +264,9 @@ class CreateSnapshotsTask final : public AdminTask {
   // Only the import's own client knows that the volume has its stream's contents.
   Result<> check_writer(const SnapshotTarget& target) const {
     return import_grant_ != 0 ? check_import_grant(get_volume(target), import_grant_)
-                              : check_volume_is_idle(get_volume(target));
+                              : check_volume_is_idle(get_volume(target)).and_then([&] {
+                                  return context_.jobs->standbys.check_not_lost(target.volume_name);
+                                });
   }
 
   std::string make_identity(const SnapshotTarget& target) const {
@@ -635,7 +637,7 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
                           .create_request_id() == request_id);
         });
         std::erase_if(targets, [&](const SnapshotTarget& target) {
-          return is_for_all && context.jobs->standbys.find_by_volume(target.volume_name) != nullptr;
+          return is_for_all && context.jobs->standbys.is_standby_or_lost(target.volume_name);
         });
         return group_by_name(state, std::move(targets));
       });

@@ -57,7 +57,8 @@ Result<> check_new_member(const AdminContext& context, const proto::Standby& sta
           return make_error(ErrorCode::kUnavailable,
                             "volume '{}' has just been detached or demoted; try again", name);
         }
-        return check_volume_is_idle(*volume);
+        return check_standby_name_not_lost(record).and_then(
+            [&] { return check_volume_is_idle(*volume); });
       });
 }
 

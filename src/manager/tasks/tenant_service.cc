@@ -11,7 +11,33 @@ namespace {
 constexpr size_t kGroupsPerRefresh = 1024;
 constexpr Duration kRefreshInterval = 100ms;
 
+// Like every task, it starts once each node has reported to this leader or counts as down.
+class ListTenantsTask final : public AdminTask {
+ public:
+  using AdminTask::AdminTask;
+
+  Outcome advance_task(bool /*is_expired*/) override {
+    TenantTable& tenants = state_.get_tenants();
+    for (const auto& [name, volume] : state_.get_volumes()) {
+      if (tenants.has_unreported_groups(*volume)) {
+        tenants.account_volume(*volume);
+      }
+    }
+    return Result<>{};
+  }
+
+  void fill_reply(proto::AdminReply& reply) const override {
+    state_.get_tenants().list_tenants(get_subject(), *reply.mutable_tenants());
+  }
+};
+
 }  // namespace
+
+Result<AdminTasks> plan_tenant_listing(const AdminContext& context, const std::string& name) {
+  AdminTasks tasks;
+  tasks.push_back(std::make_unique<ListTenantsTask>(context, name));
+  return tasks;
+}
 
 void TenantService::load_tenants(const std::vector<proto::TenantRecord>& records) {
   for (const proto::TenantRecord& record : records) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "manager/server/leader_context.h"
+#include "manager/tasks/admin_task.h"
 
 namespace steadydisk {
 
@@ -22,5 +22,7 @@ class TenantService {
   std::string last_refreshed_name_;
   Timer refresh_timer_;
 };
+
+Result<AdminTasks> plan_tenant_listing(const AdminContext& context, const std::string& name);
 
 }  // namespace steadydisk

@@ -155,13 +155,15 @@ class AttachmentStep {
   }
 
   // The manager's fence would end the source's attachment too, so the source fences the standby.
-  bool apply_event(const event::AbortMigration& /*abort*/) {
+  bool apply_event(const event::AbortMigration& abort) {
     if (!has_gateway() || state_ == State::kHandingOver) {
       return false;
     }
     if (state_ != State::kMigrating) {
       record_.mutable_migration()->set_outcome(Migration::ABORTING);
       record_.set_last_standby_grant(get_standby_grant(record_));
+    } else if (abort.is_released) {
+      record_.mutable_migration()->set_released_grant(get_standby_grant(record_));
     }
     start_renewal();
     return true;

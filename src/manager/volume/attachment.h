@@ -83,7 +83,9 @@ struct CancelMigration {
 };
 struct StartMigration {};
 // Outside kMigrating, it aborts a migration that a catalog restore may have lost.
-struct AbortMigration {};
+struct AbortMigration {
+  bool is_released = false;  // The destination has not written, and refuses new clients.
+};
 struct FinishMigration {};
 // The gateway has found the fence of another writer, as after a late abort. The token changes.
 struct RecordHandover {

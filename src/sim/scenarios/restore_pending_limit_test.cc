@@ -1,5 +1,4 @@
 #include "sim/scenarios/restore_evidence_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -30,7 +29,7 @@ TEST_F(RestorePendingLimitTest, LimitThatTheGatewayLackedAtTheBackupYieldsToANew
 TEST_F(RestorePendingLimitTest, NewerLimitSurvivesARestoreWithoutTheMarker) {
   restore_backup();
   const uint64_t iops = get_volume("v").limits().iops();
-  run_expected_failure([&] { EXPECT_EQ(iops, 9000); });
+  EXPECT_EQ(iops, 9000);
 }
 
 }  // namespace

@@ -50,7 +50,8 @@ VersionUsage get_entry_usage(const LogEntry& entry, const SlotList& slots) {
   const size_t variable_bytes = std::visit(
       Overloaded{[](const SnapshotUpdate& update) {
                    return get_image_bytes(update.live_epochs) +
-                          get_image_bytes(update.catalog_mark) + get_image_bytes(update.description);
+                          get_image_bytes(update.catalog_mark) +
+                          get_image_bytes(update.description);
                  },
                  [](const Membership& membership) { return get_image_bytes(membership); },
                  [](const Fence& fence) { return get_image_bytes(fence); },
@@ -104,7 +105,8 @@ VersionUsage ReplicaState::get_usage() const {
   usage.replace_part({}, partial_copy_usage_);
   size_t record_bytes =
       kReplicaImageBytes + get_image_bytes(applied_state_.head.membership) +
-      get_image_bytes(applied_state_.head.catalog_mark) + get_image_bytes(applied_state_.head.description) +
+      get_image_bytes(applied_state_.head.catalog_mark) +
+      get_image_bytes(applied_state_.head.description) +
       get_image_bytes(applied_state_.head.fence) + get_history_bytes(applied_state_) +
       get_image_bytes(metadata_.gaps) + get_image_bytes(metadata_.fill.indexes) +
       get_image_bytes(metadata_.unrepaired_blocks) + metadata_.label.wrapped_key.size();
