@@ -7,8 +7,9 @@ After 10 s the gateway closed the older connection, and its write failed.
 
 **Cause.** `Session::is_waiting_for_client` counts a wait for memory as a stall. That prevents a deadlock if the newer connections hold the memory, but also applies if they hold none.
 
-**Fix.** None was tried.
+**Fix.** A first mutation waits for the older connections before it takes memory, so no waiting writer holds any. A wait for memory then counts as a stall
+only while the connection's own client leaves replies unread.
 
-**Test.** `tests/known_issues/test_memory_wait.py` has the expected failure.
+**Test.** `test_newer_writer_does_not_close_a_connection_that_waits_for_memory`.
 
-**Cost.** None.
+**Cost.** The newer writer waits for as long as the older one does, and its payload is received only afterwards.

@@ -22,6 +22,23 @@ Hedges still waste part of the link.
 in 60 s. With one read of 1 MiB for each volume, 4 of 4 runs collapsed at 10 Mbit/s with 8 volumes, 2 of 3 at 20 Mbit/s, and 1 of
 5 at 100 Mbit/s with 128 volumes. None of 6 did at 100 Mbit/s with 8 or 48. The suspected cause, from reading only: the rule needs
 data that arrives over 50 ms after the request, but `kMaxRetryDelay` is 50 ms too, so a round that a suspicion ends is repeated
-first. It is a known issue.
+first.
 
-That test then completed no read in one run on a loaded machine, so it is an expected failure again.
+That test then completed no read in one run on a loaded machine too.
+
+## The second fix
+
+Delaying a round was the wrong remedy, because any rule for it has a gap, and one early round discards everything. The rule is gone, and nothing is discarded:
+
+- With the same membership, a round inherits each pending request until its node has answered a probe that was sent 50 ms later. Before that, the reply may be in transit,
+  and a repetition would queue behind it. This is as safe as one long round in which the other members are asked late.
+- It also inherits data that lacks only a second confirmation.
+- A connection that delivers parts of a frame is not reset. At 2 Mbit/s, 1 MiB takes longer than that timeout.
+
+| Mbit/s | Volumes | Nodes | MiB read in 60 s | MiB received |
+| --- | --- | --- | --- | --- |
+| 10 | 8 | 5 | 24 | 71 |
+| 20 | 8 | 3 | 81 | 136 |
+| 100 | 128 | 3 | 512 | 688 |
+
+Each row is one run on a loaded machine. Hedges can still fetch a read three times. A request that a live node has dropped is repeated up to 1 s later than before.

@@ -14,5 +14,7 @@ too.
 
 **Test.** `test_client_of_an_ended_export_can_end_cleanly_after_reloads`.
 
-**Cost and limits.** The name still stays unclean if the reload falls between QEMU's close of the socket and its exit, unless it
-has removed the device.
+**A second case.** The name also stayed unclean if the reload fell between QEMU's close of the socket and its exit. The watcher of that exit now keeps the closed
+socket, which moves like any other connection (`test_guest_that_has_closed_its_socket_can_exit_cleanly_after_reloads`).
+
+**Cost.** One more file descriptor for each watched process.

@@ -15,10 +15,5 @@ would make each detach need `--force` for a day after a reload.
 `test_idle_tcp_client_stays_a_user_after_another_has_connected`. `test_idle_tcp_client_stays_a_user_after_a_reload` had expected
 the bug.
 
-**Cost and limits.** A TCP client that has not written since the restart, such as a snapshot's reader, counts for 24 h. A second
-writer on the idle client's own host still passes for it.
-
-A client that only reads between two reloads counts twice, because the state file has both its connection and its awaited entry.
-That is a known issue. Skipping the entry in `await_reconnection` did not help, since the successor takes its users from the state
-file. `ExportUsers::fill_state` would have to know which connections may be reconnections and have not mutated. Removing every
-entry of the address at the first mutation would forget a second idle client there.
+**Cost and limits.** A TCP client that has not written since the restart, such as a snapshot's reader, counts for 24 h.
+[A second writer on the same host](bug-tcp-writer-replaces-user.md) needed another fix.

@@ -23,11 +23,11 @@ the first ring has no flag although the guest's memory is stale. The destination
 These are locks of the open file description, which QEMU holds. So they outlive a gateway and a device reset, and end with that QEMU.
 QEMU 7.2.0 also serves a device's channel while it awaits a reply for that device, but awaits none after `SET_VRING_ENABLE`. A front end without the channel skips step 3.
 
-### What no fix covers
+### What this fix does not cover
 
 A disk that has no back end when the destination resumes takes no lock. Take a guest whose disk A had lost its gateway before the migration, with an exact prefix, and whose
 disk B loses its own in the migration. A's ring and messages equal those of a guest without B, which must be served. The protocol does not list a guest's devices,
-and QEMU bounds no reconnection. It needs a failure on both hypervisors during one migration.
+and QEMU bounds no reconnection. It needs a failure on both hypervisors during one migration. [A later fix](bug-unstarted-disk-hides-stale-memory.md) finds the devices from their owner.
 
 ### Two more cases
 

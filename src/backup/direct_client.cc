@@ -1,5 +1,7 @@
 #include "backup/direct_client.h"
 
+#include <future>
+
 #include "control/volume_access.pb.h"
 
 namespace steadydisk::backup {
@@ -9,6 +11,7 @@ constexpr Duration kRenewalInterval = 2s;
 constexpr Duration kMaxRenewalAge = 15s;
 constexpr Duration kRenewalTimeout = 5s;
 constexpr Duration kSlowCallerDuration = 20ms;
+constexpr Duration kActionPollInterval = 20ms;
 // A node queues background reads on purpose. With a gateway's delay, each waiting transfer would
 // ping it 1,000 times a second.
 constexpr Duration kProbeDelay = 20ms;
@@ -139,6 +142,16 @@ void DirectClient::wait_until(absl::FunctionRef<bool()> predicate) const {
     environment_.run_loop();
   }
   wait_end_time_ = environment_.runtime.loop.get_time();
+}
+
+void DirectClient::run_blocking_action(const std::function<void()>& action) const {
+  const std::future<void> result = std::async(std::launch::async, action);
+  Timer poll_timer(environment_.runtime.loop);
+  for (Duration delay = kRenewalInterval; result.wait_for(delay) != std::future_status::ready;
+       delay = 0s) {
+    poll_timer.start(kActionPollInterval, [this] { notify_waiter(); });
+    environment_.run_loop();
+  }
 }
 
 // A caller that blocks on its output or input lets the loop run too briefly for a renewal. Any

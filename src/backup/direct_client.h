@@ -81,6 +81,10 @@ class DirectClient {
     return std::move(*result);
   }
 
+  // Runs `action` on another thread. If that lasts, the event loop runs meanwhile, and so renews
+  // the access.
+  void run_blocking_action(const std::function<void()>& action) const;
+
   void report_progress(std::string_view phase, uint64_t offset, uint64_t size) const {
     environment_.on_progress(phase, offset, size);
   }

@@ -20,6 +20,7 @@ class SnapshotReader {
   ~SnapshotReader();
 
   const StreamHeader& get_header() const { return header_; }
+  const DirectClient& get_client() const { return client_; }
   // Visits maximal ranges. Without a base it omits the holes.
   Result<> list_ranges(RangeVisitor visitor);
   // Visits the stream's records from the volume's byte `offset` on.

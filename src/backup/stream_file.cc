@@ -1,5 +1,7 @@
 #include "backup/stream_file.h"
 
+#include <vector>
+
 #include "posix/partial_file.h"
 
 namespace steadydisk::backup {
@@ -24,6 +26,26 @@ Result<StreamSummary> continue_stream(SnapshotReader& reader, std::FILE* file,
   });
 }
 
+// The output's consumer may stall for longer than the manager holds a snapshot without a renewal.
+Result<StreamSummary> export_to_standard_output(SnapshotReader& reader) {
+  const auto write_output = [](void* cookie, const char* bytes, size_t size) -> ssize_t {
+    int error_number = 0;
+    static_cast<SnapshotReader*>(cookie)->get_client().run_blocking_action([&] {
+      if (std::fwrite(bytes, size, 1, stdout) != 1 || std::fflush(stdout) != 0) {
+        error_number = errno;
+      }
+    });
+    errno = error_number;
+    return error_number == 0 ? static_cast<ssize_t>(size) : 0;
+  };
+  std::vector<char> buffer(kMaxRecordBytes);  // Each write starts a thread.
+  const File file(fopencookie(&reader, "wb", {.write = write_output}));
+  if (!file || std::setvbuf(file.get(), buffer.data(), _IOFBF, buffer.size()) != 0) {
+    return make_system_error(errno, "open", "standard output");
+  }
+  return continue_stream(reader, file.get(), {});
+}
+
 }  // namespace
 
 Result<File> open_stream(const std::string& path) {
@@ -39,7 +61,7 @@ Result<StreamSummary> export_to_path(SnapshotReader& reader, const std::string& 
     if (isatty(STDOUT_FILENO) != 0) {
       return make_error(ErrorCode::kInvalidArgument, "standard output is a terminal");
     }
-    return continue_stream(reader, stdout, {});
+    return export_to_standard_output(reader);
   }
   const Result<PartialFile> partial_file = PartialFile::open_file(path);
   if (!partial_file) {

@@ -29,6 +29,16 @@ size_t get_transfer_bytes(const Message& request) {
   return mutation != nullptr ? mutation->data.size() : 0;
 }
 
+// The last time at which a part of a frame was seen to have arrived. On a slow link, one frame can
+// take longer than the connection's timeout.
+Instant poll_frame_progress(NodeConnection& connection, Instant now) {
+  const size_t bytes = connection.dialer.get_partial_frame_bytes();
+  if (std::exchange(connection.partial_frame_bytes, bytes) != bytes && bytes != 0) {
+    connection.frame_progress_time = now;
+  }
+  return connection.frame_progress_time;
+}
+
 }  // namespace
 
 NodeLink::NodeLink(NodePool& pool, NodeId node_id)
@@ -96,6 +106,8 @@ void NodeLink::check_threaded_silence() {
     }
     threaded_silence_start_time_ = pool_.get_time();
   }
+  threaded_silence_start_time_ =
+      std::max(*threaded_silence_start_time_, poll_frame_progress(threaded_, pool_.get_time()));
   const Duration silence = pool_.get_time() - *threaded_silence_start_time_;
   if (silence < get_probe_delay()) {
     schedule_threaded_check(get_probe_delay() - silence, /*is_pinged=*/false);
@@ -255,12 +267,6 @@ void NodeLink::handle_message(NodeConnection& connection, Message&& message) {
       handle_probe_reply(body.token);
     } else if constexpr (requires { body.request_id; }) {
       const uint64_t id = (body.request_id & ~kDeferrableRequestFlag) >> Exchange::kTagBits;
-      if constexpr (std::same_as<Body, ReadReply>) {
-        if (!body.data.empty()) {
-          data_exchange_id_ = id;
-          data_time_ = now;
-        }
-      }
       if (const auto entry = exchanges_.find(id); entry != exchanges_.end()) {
         entry->second->observer_.handle_reply(static_cast<uint16_t>(body.request_id),
                                               std::move(message));
@@ -288,6 +294,9 @@ void NodeLink::handle_probe_reply(uint64_t token) {
   const Instant now = pool_.get_time();
   const Instant send_time{Duration(static_cast<int64_t>(token))};
   is_probe_pending_ &= send_time != probe_time_;
+  if (send_time <= now) {
+    answered_probe_time_ = std::max(answered_probe_time_, send_time);
+  }
   // The probes that queued up during one pause count as one sample.
   const bool is_first_sample = !estimate_.sample_time;
   // A reply that has waited for this process says nothing about the node.
@@ -374,8 +383,10 @@ void NodeLink::check_silence() {
 bool NodeLink::reset_if_silent() {
   // The last probe must have had time to return, in case the client itself was paused.
   const bool is_probed = is_suspect() || probe_step_ > 2;
+  const Instant now = pool_.get_time();
   if (!is_reply_due_ || !is_probed ||
-      pool_.get_time() - silence_start_time_ < get_connection_timeout()) {
+      now - std::max(silence_start_time_, poll_frame_progress(direct_, now)) <
+          get_connection_timeout()) {
     return false;
   }
   count_rare_path<"client.connection_timeout">();

@@ -14,6 +14,8 @@ struct NodeConnection {
   Dialer dialer;
   // It ends with its connection, because a node that is rolled back sends no further one.
   std::shared_ptr<const DirectoryDigest> directory_digest;
+  size_t partial_frame_bytes = 0;  // At the last poll_frame_progress().
+  Instant frame_progress_time = Instant::min();
 };
 
 // NodePool's connections to one node, and that node's failure detector.
@@ -91,9 +93,7 @@ class NodeLink {
   uint32_t unanswered_keepalive_count_ = 0;
   Duration device_delay_{};
   Instant device_delay_time_;
-  // Of the latest reply with data.
-  uint64_t data_exchange_id_ = 0;
-  Instant data_time_ = Instant::min();
+  Instant answered_probe_time_ = Instant::min();  // When the latest answered probe was sent.
 };
 
 }  // namespace steadydisk

@@ -66,13 +66,10 @@ void Exchange::close() {
   }
 }
 
-bool Exchange::is_behind_backlog() const {
+bool Exchange::may_have_reply_in_transit() const {
   // Longer than a healthy device stalls.
-  constexpr Duration kMinBacklogDelay = 50ms;
-  constexpr Duration kProgressTimeout = 1s;
-  return link_ != nullptr && link_->data_exchange_id_ < first_later_id_ &&
-         link_->data_time_ >
-             std::max(send_time_ + kMinBacklogDelay, pool_.get_time() - kProgressTimeout);
+  constexpr Duration kMaxPromptReplyDelay = 50ms;
+  return link_ != nullptr && link_->answered_probe_time_ < send_time_ + kMaxPromptReplyDelay;
 }
 
 bool Exchange::can_offload() {
@@ -85,7 +82,6 @@ const std::shared_ptr<const DirectoryDigest>& Exchange::get_directory_digest() c
 
 bool Exchange::send(const Message& message) {
   send_time_ = pool_.get_time();
-  first_later_id_ = pool_.next_exchange_id_;
   STEADYDISK_CHECK(is_open(), "message_type={}", message.index());
   return link_->send_request(*connection_, message);
 }

@@ -119,8 +119,9 @@ class Exchange {
   void open(NodeId node_id);
   void close();
   bool is_open() const { return link_ != nullptr; }
-  // True while the node delivers a backlog of data that was requested before the last send().
-  bool is_behind_backlog() const;
+  // True until the node has answered a probe that would follow a prompt reply to the last send().
+  // A repeated request would only queue behind that reply.
+  bool may_have_reply_in_transit() const;
   // True if open() would now move this open exchange to a network thread.
   bool can_offload();
 
@@ -145,7 +146,6 @@ class Exchange {
   NodeConnection* connection_ = nullptr;  // Carries all requests until close(), and so orders them.
   uint64_t id_ = 0;
   Instant send_time_;
-  uint64_t first_later_id_ = 0;  // Of the exchanges that were opened after the last send().
 };
 
 }  // namespace steadydisk

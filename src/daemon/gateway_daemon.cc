@@ -24,6 +24,7 @@
 #include "uring/atomic_state_file.h"
 #include "uring/name_cache.h"
 #include "uring/socket_address.h"
+#include "uring/tcp_socket_state.h"
 
 namespace steadydisk {
 namespace {
@@ -244,6 +245,7 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
     return described;
   }
   gateway.is_process_running = is_process_running;
+  gateway.is_socket_open_at_peer = is_socket_open_at_peer;
   gateway.boot_id = ledger_options.boot_id;
   gateway.socket_path = ledger_options.socket_path = std::filesystem::absolute(nbd_socket);
   if (network_thread_count > kMaxNetworkThreadCount) {

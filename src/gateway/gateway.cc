@@ -60,6 +60,10 @@ class ManagedGateway final : public Gateway {
   std::shared_ptr<void> subscribe_to_attachments(AttachmentHandler on_change) override {
     return attachment_publisher_.add_subscriber(std::move(on_change));
   }
+  bool save_users(Callback<> on_saved) override {
+    controller_->save_state(std::move(on_saved));
+    return true;
+  }
   void export_ended_uses(const std::vector<ExportToken>& tokens) override {
     controller_->get_exports().get_plain_names().export_ended_uses(tokens);
   }

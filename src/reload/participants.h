@@ -29,7 +29,8 @@ inline constexpr uint64_t kNoVolumeId = 0;
 // The connections that a drain pauses, by their volumes.
 struct DrainSelection {
   VolumeIds all_connection_ids;
-  VolumeIds reader_ids;  // Only the connections that have never mutated.
+  VolumeIds reader_ids;          // Only the connections that have never mutated.
+  bool can_move_output = false;  // The successor sends the replies that a client has not accepted.
 };
 
 // The attachments and the control plane. A successor's starts suspended, and owns no volume.

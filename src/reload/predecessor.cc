@@ -71,6 +71,7 @@ void Predecessor::handle_hello(const proto::reload::Hello& hello, DescriptorList
   spdlog::info("reload: handing over to pid {}", hello.process_id());
   state_ = State::kSuspending;
   offer_message_.mutable_offer()->set_version(version);
+  can_move_output_ = hello.accepts_output();
   successor_process_id_ = hello.process_id();
   channel_.set_peer_process(descriptors.take_descriptor(hello.process_descriptor()));
   wait_for_volumes(loop_.get_time() + kLoadTimeout);
@@ -166,7 +167,7 @@ void Predecessor::poll_short_drain(Instant deadline) {
 // A unit's readers drain first, so that a slow backup never pauses the guest.
 void Predecessor::poll_long_drains() {
   const Instant now = loop_.get_time();
-  DrainSelection selection;
+  DrainSelection selection{.can_move_output = can_move_output_};
   for (Unit& unit : units_) {
     if (unit.deadline == Instant::max()) {
       unit.deadline = now + kLongDrainTimeout;

@@ -69,6 +69,7 @@ class Predecessor {
   DescriptorList offer_descriptors_;
   std::deque<Unit> units_;  // That this process still owns, in the order of their attempts.
   size_t remaining_attempt_count_ = 0;  // Of short drains.
+  bool can_move_output_ = false;
   bool has_queued_last_unit_ = false;
   Error failure_{ErrorCode::kUnavailable, "the successor has exited"};
   Timer timer_{loop_};

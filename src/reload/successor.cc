@@ -30,6 +30,7 @@ Result<> Successor::request_offer() {
   proto::reload::Hello& hello = *message.mutable_hello();
   hello.set_min_version(kMinVersion);
   hello.set_max_version(kMaxVersion);
+  hello.set_accepts_output(true);
   hello.set_process_id(getpid());
   hello.set_process_descriptor(descriptors.add_descriptor(open_own_process()));
   channel_.send_message(message, std::move(descriptors));

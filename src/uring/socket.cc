@@ -15,6 +15,7 @@
 #include "uring/peer_process.h"
 #include "uring/ring.h"
 #include "uring/send_offloader.h"
+#include "uring/tcp_socket_state.h"
 
 namespace steadydisk {
 namespace {
@@ -63,6 +64,9 @@ void Socket::adopt_descriptor(FileDescriptor descriptor, const SocketAddress& ad
   is_local_client_ = address.is_unix();
   if (!address.is_unix()) {
     set_tcp_options(descriptor_.get(), loop_.get_options());
+    constexpr int kLifetimeSeconds = kClosedSocketLifetime / 1s;
+    setsockopt(descriptor_.get(), IPPROTO_TCP, TCP_LINGER2, &kLifetimeSeconds,
+               sizeof(kLifetimeSeconds));
   } else {
     setsockopt(descriptor_.get(), SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferBytes,
                sizeof(kUnixSendBufferBytes));
@@ -133,7 +137,7 @@ void Socket::send_buffer(Buffer buffer) {
 }
 
 void Socket::send_at_once(std::span<const std::byte> bytes) {
-  if (state_ == State::kConnected && !is_sending_) {
+  if (state_ == State::kConnected && !is_sending_ && !is_sending_paused_) {
     bytes = bytes.subspan(try_send(bytes.data(), bytes.size()));
   }
   send_bytes(bytes);
@@ -145,7 +149,8 @@ size_t Socket::try_send(const void* data, size_t size) const {
 }
 
 void Socket::schedule_send() {
-  if (state_ == State::kConnected && !is_sending_ && send_queue_.get_size() > 0) {
+  if (state_ == State::kConnected && !is_sending_ && !is_sending_paused_ &&
+      send_queue_.get_size() > 0) {
     is_sending_ = true;
     loop_.defer_submission([self = shared_from_this()] { self->flush_send_queue(); });
   }
@@ -212,12 +217,17 @@ void Socket::submit_send() {
       loop_.get_ring().add_operation([self = shared_from_this()](const io_uring_cqe& completion) {
         self->handle_send(completion.res);
       });
+  send_operation_ = entry->user_data;
   io_uring_prep_sendmsg(entry, descriptor_.get(), prepare_send_header(), MSG_NOSIGNAL);
   entry->flags |= should_send_on_worker() ? IOSQE_ASYNC : 0;
 }
 
 void Socket::handle_send(int result) {
   is_sending_ = false;
+  send_operation_.reset();
+  if (std::exchange(has_cancelled_send_, false) && (result == -ECANCELED || result == -EINTR)) {
+    result = 0;
+  }
   if (result == -ECANCELED) {
     loop_.get_ring().record_worker_failure();
     schedule_send();
@@ -367,17 +377,36 @@ ClientAddress Socket::get_client_address() const {
     getnameinfo(reinterpret_cast<sockaddr*>(&address), size, host.data(), host.size(), nullptr, 0,
                 NI_NUMERICHOST);
     client.host = host.data();
+    client.socket_id = make_socket_id(descriptor_);
     return client;
   }
   return identify_peer_process(descriptor_);
 }
 
-bool Socket::is_releasable() const {
-  return state_ == State::kConnected && is_paused_ && !receive_operation_ &&
-         send_queue_.get_size() == 0;
+void Socket::set_sending_paused(bool is_paused) {
+  is_sending_paused_ = is_paused;
+  if (is_paused && send_operation_) {
+    has_cancelled_send_ = true;
+    loop_.get_ring().cancel_operation(*send_operation_);
+  }
+  schedule_send();
 }
 
-FileDescriptor Socket::release_descriptor(std::string& input) {
+bool Socket::is_releasable() const {
+  return state_ == State::kConnected && is_paused_ && !receive_operation_ &&
+         (send_queue_.get_size() == 0 || (is_sending_paused_ && !is_sending_));
+}
+
+FileDescriptor Socket::release_descriptor(std::string& input, std::string& output) {
+  output.reserve(output.size() + send_queue_.get_size());
+  while (send_queue_.get_size() > 0) {
+    const size_t previous_size = output.size();
+    send_queue_.gather_vectors(send_vectors_);
+    for (const iovec& vector : send_vectors_) {
+      output.append(static_cast<const char*>(vector.iov_base), vector.iov_len);
+    }
+    send_queue_.remove_prefix(output.size() - previous_size);
+  }
   for (const Buffer& buffer : backlog_) {
     input.append(reinterpret_cast<const char*>(buffer.data()), buffer.size());
   }

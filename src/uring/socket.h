@@ -42,8 +42,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
   ClientAddress get_client_address() const;
   PrefetchList& get_prefetch_list() { return prefetch_list_; }
   // As in TransferableConnection.
+  void set_sending_paused(bool is_paused);
   bool is_releasable() const;
-  FileDescriptor release_descriptor(std::string& input);
+  FileDescriptor release_descriptor(std::string& input, std::string& output);
   // No handler is called afterwards.
   void close_silently();
 
@@ -80,6 +81,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   SendQueue send_queue_;
   bool is_sending_ = false;  // Scheduled or in flight.
+  bool is_sending_paused_ = false;
+  bool has_cancelled_send_ = false;
+  std::optional<uint64_t> send_operation_;
   std::vector<iovec> send_vectors_;
   msghdr send_header_{};
 

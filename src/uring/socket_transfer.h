@@ -13,11 +13,13 @@ namespace steadydisk {
 
 class TransferableConnection : public Connection {
  public:
-  // True if no send or receive is pending. That requires a pause.
+  // Repeat the call with true until is_releasable().
+  virtual void set_sending_paused(bool is_paused) = 0;
+  // True if no receive is pending, which requires a pause, and no send, which may.
   virtual bool is_releasable() const = 0;
   // Closes the connection without its peer noticing. Appends the bytes that it has received, and
-  // that on_data has yet to get, to `input`.
-  virtual FileDescriptor release_socket(std::string& input) = 0;
+  // that on_data has yet to get, to `input`, and the unsent bytes to `output`.
+  virtual FileDescriptor release_socket(std::string& input, std::string& output) = 0;
 };
 
 class TransferableListener : public Listener {

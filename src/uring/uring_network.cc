@@ -48,8 +48,9 @@ class UringConnection final : public TransferableConnection {
   ClientAddress get_client_address() const override { return socket_->get_client_address(); }
   PrefetchList* get_prefetch_list() override { return &socket_->get_prefetch_list(); }
   bool is_releasable() const override { return socket_->is_releasable(); }
-  FileDescriptor release_socket(std::string& input) override {
-    return socket_->release_descriptor(input);
+  void set_sending_paused(bool is_paused) override { socket_->set_sending_paused(is_paused); }
+  FileDescriptor release_socket(std::string& input, std::string& output) override {
+    return socket_->release_descriptor(input, output);
   }
 
  private:

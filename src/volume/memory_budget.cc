@@ -40,10 +40,14 @@ bool MemoryBudget::Account::try_charge_request(size_t bytes) {
     }
     return false;
   }
+  charge_request(bytes);
+  return true;
+}
+
+void MemoryBudget::Account::charge_request(size_t bytes) {
   budget_.remove_waiter(*this);
   ++request_count_;
   set_bytes(bytes_ + bytes);
-  return true;
 }
 
 void MemoryBudget::Account::release_requests(size_t request_count, size_t bytes) {

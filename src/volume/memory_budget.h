@@ -48,6 +48,8 @@ class MemoryBudget {
     // Charges one request, or returns false. After false, retry with the same size, after the next
     // release_requests() or when `on_available` is called.
     bool try_charge_request(size_t bytes);
+    // For memory that is already allocated.
+    void charge_request(size_t bytes);
     void release_requests(size_t request_count, size_t bytes);
     bool exceeds_reservation() const { return bytes_ > budget_.limits_.reserved_connection_bytes; }
 

@@ -47,6 +47,9 @@ class VolumeDirectory {
   // Reports the present attachments, standbys included, and then each change, until the result is
   // destroyed. `on_change` runs from the event loop, so a later change may have happened already.
   virtual std::shared_ptr<void> subscribe_to_attachments(AttachmentHandler on_change) = 0;
+  // Calls `on_saved` from the event loop, once the directory has tried to store its present users.
+  // Returns false instead if it stores none.
+  virtual bool save_users(Callback<> /*on_saved*/) { return false; }
 
   // A reload moves a connection that has used the plain names of these exports, and whose own has
   // ended. The predecessor calls the first, and records a clean end. The successor calls the

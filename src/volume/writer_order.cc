@@ -47,8 +47,8 @@ bool WriterOrder::Writer::has_pending_predecessor() {
   return is_pending;
 }
 
-bool WriterOrder::Writer::poll_first_mutation() {
-  if (follows_older_writers_) {
+bool WriterOrder::Writer::poll_older_writers() {
+  if (follows_older_writers_ && !is_mutation_allowed_) {
     visit_older_writers([this](Writer& older) {
       if (older.poll_checkpoints(sequence_) == InputState::kStalled) {
         older.source_->close_for_newer_writer("it has stalled");
@@ -59,6 +59,13 @@ bool WriterOrder::Writer::poll_first_mutation() {
     if (!retry_timer_.is_pending()) {
       retry_timer_.start(kRetryInterval, on_retry_);
     }
+    return false;
+  }
+  return true;
+}
+
+bool WriterOrder::Writer::poll_first_mutation() {
+  if (!poll_older_writers()) {
     return false;
   }
   // Waiting for the first mutation lets a tool inspect an export that is in use.

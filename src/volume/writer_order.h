@@ -50,6 +50,8 @@ class WriterOrder {
 
     // Call before each mutation. After false, repeat the call from `on_retry`.
     bool poll_mutation_allowed() { return is_mutation_allowed_ || poll_first_mutation(); }
+    // The same wait, without the effects of a first mutation.
+    bool poll_older_writers();
     bool is_mutation_allowed() const { return is_mutation_allowed_; }
     // True while an older writer has input that must precede the first mutation. Closes no source.
     bool has_pending_predecessor();

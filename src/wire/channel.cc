@@ -62,7 +62,9 @@ void Channel::receive_bytes(std::span<const std::byte> bytes) {
   const std::shared_ptr<SharedState> state = state_;
   while (state->is_open && !version_error_ && !bytes.empty()) {
     Message message;
+    const size_t size = bytes.size();
     Result<bool> is_complete = parser_.parse_message(bytes, message);
+    partial_frame_bytes_ = is_complete.value_or(true) ? 0 : partial_frame_bytes_ + size;
     if (is_complete.value_or(false) && !std::holds_alternative<ControlFrame>(message)) {
       is_complete = record_peer_versions().map([] { return true; });
     }

@@ -34,6 +34,8 @@ class Channel {
   // queue with get_queued_bytes().
   void send(const Message& message);
   size_t get_queued_bytes() const;
+  // Grows while a frame arrives in several parts, and is zero between frames.
+  size_t get_partial_frame_bytes() const { return partial_frame_bytes_; }
   // As in class Connection.
   PrefetchList* get_prefetch_list() {
     return connection_ ? connection_->get_prefetch_list() : nullptr;
@@ -63,6 +65,7 @@ class Channel {
   const VersionState& versions_;
   SenderVersions peer_versions_;
   FrameParser parser_;
+  size_t partial_frame_bytes_ = 0;
   std::optional<Error> version_error_;      // The channel closes once the peer has been told.
   std::unique_ptr<Connection> connection_;  // Null after a close.
 };

@@ -30,6 +30,9 @@ class Dialer {
   // Returns false, and drops the message, if open_connection() fails.
   bool send(const Message& message);
   size_t get_queued_bytes() const;
+  size_t get_partial_frame_bytes() const {
+    return channel_ ? channel_->get_partial_frame_bytes() : 0;
+  }
   // Starts loading the state that send() uses into the cache.
   void prefetch_connection() const;
   // The version of the next frame. A new connection starts at the cluster version again.

@@ -1,5 +1,6 @@
 """A gateway's exports: their changes, their users and their stalls."""
 
+import os
 import random
 import re
 import signal
@@ -12,14 +13,14 @@ from typing import Callable
 
 import nbd
 
-from known_issues.expectations import STALL_SECONDS, expect_replies, expect_true
+from known_issues.expectations import STALL_SECONDS, expect_replies, expect_success, expect_true
 from known_issues.network_faults import (
     FROM_MARKED_DAEMON, NODE_PORTS, mark_daemons, set_packet_rules)
 from known_issues.steps import (
     BLOCK_BYTES, OLD_BLOCK, add_relayed_gateway, attach_volume, create_disk, create_volumes,
     get_first_group, start_program)
 from support.cluster import (
-    MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, connect_new_client, wait_until)
+    BINARY, MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, connect_new_client, wait_until)
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.tls import NBD_OPTION_MAGIC
@@ -264,3 +265,36 @@ def test_increment_omits_the_holes_of_wide_trims(cluster: Cluster) -> None:
             assert handle.pread(BLOCK_BYTES, offset) == OLD_BLOCK
         for offset in trimmed_offsets:
             assert handle.pread(BLOCK_BYTES, offset) == bytes(BLOCK_BYTES)
+
+
+def test_stalled_export_keeps_its_snapshot(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, capacity_bytes=128 * MIB)
+    create_disk(cluster, 48 * MIB, os.urandom(48 * MIB))
+    cluster.run_command("snapshot", "create", "disk@monday")
+    os.mkfifo(path := cluster.directory / "pipe")
+    start_program(cluster, "sh", "-c", 'exec "$@" >"$0"', path, BINARY, "--config",
+                  cluster.config_path, "snapshot", "export", "disk@monday", "-")
+    assert cluster.stack.enter_context(path.open("rb")).read(MIB)
+    time.sleep(62)  # An export holds its snapshot for 60 s after each renewal.
+
+    result = cluster.run_command("snapshot", "delete", "disk@monday", check=False)
+    expect_true(result.returncode != 0, "the snapshot is deleted without --force")
+
+
+def test_closed_snapshot_connection_blocks_no_deletion_after_a_gateway_crash(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    cluster.create_attached_volume("db", MIB)
+    cluster.run_command("snapshot", "create", "db@monday")
+    handle = connect_new_client(cluster.get_nbd_socket(), "db@monday")
+    handle.pread(4096, 0)
+    time.sleep(1.5)  # The gateway stores its record of the reader.
+    handle.shutdown()
+    cluster.kill_processes("gateway-0")
+    cluster.start_process("gateway-0")
+    cluster.wait_until_joined()
+    time.sleep(2)
+
+    expect_success(cluster.run_command("snapshot", "delete", "db@monday", check=False))

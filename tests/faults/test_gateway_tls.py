@@ -1,15 +1,16 @@
 """A gateway's reloads and TCP clients in a cluster with TLS."""
 
 import re
+import select
 import ssl
 import struct
 import subprocess
 import time
 
-from known_issues.expectations import STALL_SECONDS, expect_replies, expect_true
+from known_issues.expectations import STALL_SECONDS, expect_replies, expect_true, poll_until
 from known_issues.steps import NEW_BLOCK, OLD_BLOCK
 from known_issues.test_credentials import connect_over_tcp, export_over_tcp, secure  # noqa: F401
-from support.cluster import BINARY, MIB, wait_until
+from support.cluster import BINARY, MIB, TIMEOUT_SECONDS, connect_new_client, wait_until
 from support.nbd_client import NbdClient
 from support.tls import (
     NBD_OPT_STARTTLS, NBD_OPTION_MAGIC, TlsCluster, receive_exactly, send_nbd_option)
@@ -88,3 +89,29 @@ def test_nbd_listener_answers_close_notify_after_a_disconnect(
                 session.unwrap()
             except OSError as error:
                 expect_true(False, f"the listener has sent no close_notify: {error!r}")
+
+
+def test_tcp_client_that_reads_between_reloads_counts_once(
+        secure: TlsCluster) -> None:  # noqa: F811
+    cluster = secure.cluster
+    credential = export_over_tcp(secure)
+    gateway_credential = secure.issue_credential("gateway", "tcp")
+    export = cluster.query_json("volume", "show", "db")["nbd_export"]
+    for index in range(2):
+        handle = connect_over_tcp(secure, credential, export)
+        handle.pread(4096, 0)
+        time.sleep(1)  # The gateway stores its record of the client.
+        secure.start_daemon(
+            f"successor-{index}", secure.addresses["nbd"], "gateway", "--take-over", "--name",
+            "tcp", "--data-directory", cluster.directory / "tcp", "--managers",
+            secure.manager_address, "--tls-directory", gateway_credential,
+            "--nbd-listen", "%s:%d" % secure.addresses["nbd"])
+        assert select.select([handle.aio_get_fd()], [], [], TIMEOUT_SECONDS)[0]
+        connect_new_client(cluster.directory / "tcp/nbd.sock", export).shutdown()
+    handle = connect_over_tcp(secure, credential, export)
+    handle.pwrite(bytes(4096), 0)
+    handle.shutdown()
+
+    def detach_volume() -> bool:
+        return cluster.run_command("volume", "detach", "db", check=False).returncode == 0
+    expect_true(poll_until(detach_volume, 3), "the volume is in use without a client")

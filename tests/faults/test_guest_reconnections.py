@@ -51,3 +51,18 @@ def test_migrated_guest_is_served_after_an_early_finish_and_a_reload(
     finish_migration(source, destination)
 
     expect_true(try_write(destination), f"causes={cluster.get_status()['causes']}")
+
+
+def test_guest_sees_a_resize_from_before_its_paused_migration(
+        cluster: Cluster, start_guest: StartGuest) -> None:  # noqa: F811
+    source = start_guest()
+    source.execute_monitor_command("stop")
+    cluster.run_command("volume", "resize", "disk", "--size", 16 * MIB)
+    destination = start_guest(is_incoming=True)
+    source.execute_monitor_command("migrate", {"uri": destination.migration_uri})
+    finish_migration(source, destination)
+    cluster.run_command("volume", "migrate", "disk", "--finish")
+
+    def get_size() -> int:
+        return int(destination.run_command("cat /sys/block/vda/size").split()[-1]) * 512
+    expect_true(poll_until(lambda: get_size() == 16 * MIB, 10), f"size_bytes={get_size()}")

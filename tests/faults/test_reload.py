@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import random
 import select
 import shutil
@@ -22,6 +23,7 @@ from faults.connection import Connection, RequestError
 from faults.history import BLOCK_SIZE, DISCONNECTED
 from faults.injector import pause_processes
 from faults.vhost_user_connection import VhostUserConnection
+from known_issues.expectations import STALL_SECONDS, expect_replies
 from support.cluster import (BINARY, MIB, TIMEOUT_SECONDS, Cluster, assert_failure,
                              connect_new_client, run_steadydisk, wait_until)
 from support.nbd_client import NbdClient
@@ -356,6 +358,11 @@ def test_idle_tcp_client_stays_a_user_after_a_reload(make_cluster: Callable[[], 
         assert_failure(cluster.run_command("volume", "detach", "disk", check=False), "in use")
         connect_client().shutdown()
         assert_failure(cluster.run_command("volume", "detach", "disk", check=False), "in use")
+        other_client = connect_client()
+        other_client.pwrite(bytes(4096), 0)
+        other_client.shutdown()
+        assert_failure(cluster.run_command("volume", "detach", "disk", check=False), "in use")
+        del idle_client  # It closes its socket.
         reconnected_client = connect_client()
         reconnected_client.pwrite(bytes(4096), 0)
         reconnected_client.shutdown()
@@ -456,3 +463,42 @@ def test_refused_reload_names_its_cause(cluster: Cluster, load: Load) -> None:
     cluster.write_export("later", b"a" * MIB)
     cluster.reload_gateway()
     assert load.count_reconnections() == 0
+
+
+def test_reload_keeps_a_reader_with_unread_replies(
+        make_cluster: Callable[[], Cluster]) -> None:
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=3, capacity="64MiB")
+    cluster.create_attached_volume("disk", MIB)
+    cluster.write_export("disk", os.urandom(MIB))
+    cluster.run_command("volume", "limit", "disk", "--bandwidth", "1MiB")
+    client = NbdClient(cluster, "disk")
+    cookies = [client.handle.aio_pread(nbd.Buffer(MIB), 0) for _ in range(64)]
+    client.poll_reply(cookies[-1], 1)
+    cluster.reload_gateway()
+    cluster.run_command("volume", "limit", "disk", "--bandwidth", "0")
+
+    with expect_replies():
+        for cookie in cookies:
+            client.wait_for_reply(cookie, STALL_SECONDS)
+
+
+def test_guest_that_has_closed_its_socket_can_exit_cleanly_after_reloads(cluster: Cluster) -> None:
+    names = ["attached", "detached"]
+    for name in names:
+        cluster.create_attached_volume(name, MIB)
+    paths = [cluster.query_json("volume", "show", name)["plain_vhost_user_socket"]
+             for name in names]
+    with subprocess.Popen(
+            [sys.executable, "-c", "import socket, sys\nfor path in sys.argv[1:]: "
+             "client = socket.socket(socket.AF_UNIX); client.connect(path); "
+             "client.send(bytes([1, 0, 0, 0] * 2 + [0] * 4)); client.recv(20); client.close()\n"
+             "print(flush=True); sys.stdin.read()", *paths],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE) as guest:
+        assert guest.stdout is not None and guest.stdout.readline()
+        cluster.run_command("volume", "detach", "detached", "--force")
+        for _ in range(2):
+            cluster.reload_gateway()
+        assert not is_plain_name_clean(cluster, "detached")
+    for name in names:
+        wait_until(lambda: is_plain_name_clean(cluster, name), f"{name} is clean")

@@ -1,30 +1,10 @@
 """Administrative commands that fail, wait or misreport."""
 
-import os
-import time
-
 from e2e.test_name_resolution import SERVER_FAILURE
 from faults.test_leader_changes import start_cluster_with_node_names
-from known_issues.expectations import expect_success, expect_true, fails_always, fails_sometimes
-from known_issues.steps import create_disk, run_with_timeout, start_program
-from support.cluster import BINARY, MIB
+from known_issues.expectations import expect_success, fails_always
+from known_issues.steps import run_with_timeout
 from support.process_cluster import ProcessCluster
-
-
-@fails_sometimes
-def test_stalled_export_keeps_its_snapshot(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, capacity_bytes=128 * MIB)
-    create_disk(cluster, 48 * MIB, os.urandom(48 * MIB))
-    cluster.run_command("snapshot", "create", "disk@monday")
-    os.mkfifo(path := cluster.directory / "pipe")
-    start_program(cluster, "sh", "-c", 'exec "$@" >"$0"', path, BINARY, "--config",
-                  cluster.config_path, "snapshot", "export", "disk@monday", "-")
-    assert cluster.stack.enter_context(path.open("rb")).read(MIB)
-    time.sleep(62)  # An export holds its snapshot for 60 s after each renewal.
-
-    result = cluster.run_command("snapshot", "delete", "disk@monday", check=False)
-    expect_true(result.returncode != 0, "the snapshot is deleted without --force")
 
 
 @fails_always

@@ -2,7 +2,6 @@
 
 import contextlib
 import re
-import select
 import time
 from pathlib import Path
 from typing import Callable, Iterator
@@ -11,8 +10,7 @@ import nbd
 import pytest
 
 from known_issues.expectations import expect_true, fails_always, poll_until
-from support.cluster import (
-    MIB, TIMEOUT_SECONDS, Cluster, connect_new_client, run_steadydisk, wait_until)
+from support.cluster import MIB, Cluster, run_steadydisk, wait_until
 from support.metrics import scrape_metrics
 from support.tls import TlsCluster
 
@@ -51,29 +49,3 @@ def test_metrics_have_the_expiry_of_a_worker_certificate(secure: TlsCluster) -> 
                                          scrape_metrics(secure), re.M)), default=float("inf"))
     expect_true(poll_until(lambda: get_first_expiry() < time.time() + 30 * 86400, 5),
                 f"the first expiry is in {(get_first_expiry() - time.time()) / 86400:.0f} days")
-
-
-@fails_always
-def test_tcp_client_that_reads_between_reloads_counts_once(secure: TlsCluster) -> None:
-    cluster = secure.cluster
-    credential = export_over_tcp(secure)
-    gateway_credential = secure.issue_credential("gateway", "tcp")
-    export = cluster.query_json("volume", "show", "db")["nbd_export"]
-    for index in range(2):
-        handle = connect_over_tcp(secure, credential, export)
-        handle.pread(4096, 0)
-        time.sleep(1)  # The gateway stores its record of the client.
-        secure.start_daemon(
-            f"successor-{index}", secure.addresses["nbd"], "gateway", "--take-over", "--name",
-            "tcp", "--data-directory", cluster.directory / "tcp", "--managers",
-            secure.manager_address, "--tls-directory", gateway_credential,
-            "--nbd-listen", "%s:%d" % secure.addresses["nbd"])
-        assert select.select([handle.aio_get_fd()], [], [], TIMEOUT_SECONDS)[0]
-        connect_new_client(cluster.directory / "tcp/nbd.sock", export).shutdown()
-    handle = connect_over_tcp(secure, credential, export)
-    handle.pwrite(bytes(4096), 0)
-    handle.shutdown()
-
-    def detach_volume() -> bool:
-        return cluster.run_command("volume", "detach", "db", check=False).returncode == 0
-    expect_true(poll_until(detach_volume, 3), "the volume is in use without a client")

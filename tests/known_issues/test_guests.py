@@ -9,7 +9,7 @@ import pytest
 
 from e2e.test_vhost_user import MEMORY_OPTIONS, get_chardev_name, image  # noqa: F401
 from known_issues.expectations import (
-    STALL_SECONDS, expect_true, fails_always, fails_sometimes, poll_until)
+    STALL_SECONDS, expect_true, fails_sometimes, poll_until)
 from support.cluster import MIB, Cluster, wait_until
 from support.guest import Guest
 from support.guest_image import GuestImage
@@ -89,19 +89,3 @@ def test_guest_survives_the_death_of_its_gateway_during_a_reconnection(
     assert not has_cause(cluster, "pause and resume"), "that remedy crashes QEMU"
 
     expect_true(try_write(guest, 1), "the disk is stalled")
-
-
-@fails_always
-def test_guest_sees_a_resize_from_before_its_paused_migration(
-        cluster: Cluster, start_guest: StartGuest) -> None:
-    source = start_guest()
-    source.execute_monitor_command("stop")
-    cluster.run_command("volume", "resize", "disk", "--size", 16 * MIB)
-    destination = start_guest(is_incoming=True)
-    source.execute_monitor_command("migrate", {"uri": destination.migration_uri})
-    finish_migration(source, destination)
-    cluster.run_command("volume", "migrate", "disk", "--finish")
-
-    def get_size() -> int:
-        return int(destination.run_command("cat /sys/block/vda/size").split()[-1]) * 512
-    expect_true(poll_until(lambda: get_size() == 16 * MIB, 10), f"size_bytes={get_size()}")

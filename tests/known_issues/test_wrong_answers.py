@@ -3,12 +3,11 @@
 import contextlib
 import os
 import struct
-import time
 
-from known_issues.expectations import expect_success, expect_true, fails_always, fails_sometimes
+from known_issues.expectations import expect_true, fails_always
 from known_issues.steps import BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, create_disk
 from support.api import ApiClient
-from support.cluster import MIB, connect_new_client
+from support.cluster import MIB
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
@@ -30,25 +29,6 @@ def test_write_of_an_open_old_connection_does_not_follow_its_resend(
         os.read(descriptor, 1)
 
     expect_true(new_client.read_range(BLOCK_BYTES) == NEW_BLOCK, "the old write has landed last")
-
-
-@fails_sometimes
-def test_closed_snapshot_connection_blocks_no_deletion_after_a_gateway_crash(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    cluster.create_attached_volume("db", MIB)
-    cluster.run_command("snapshot", "create", "db@monday")
-    handle = connect_new_client(cluster.get_nbd_socket(), "db@monday")
-    handle.pread(4096, 0)
-    time.sleep(1.5)  # The gateway stores its record of the reader.
-    handle.shutdown()
-    cluster.kill_processes("gateway-0")
-    cluster.start_process("gateway-0")
-    cluster.wait_until_joined()
-    time.sleep(2)
-
-    expect_success(cluster.run_command("snapshot", "delete", "db@monday", check=False))
 
 
 @fails_always

@@ -19,6 +19,9 @@ namespace steadydisk {
 namespace nbd {
 namespace {
 
+// Of one Transfer. Copying more could take so long that the other process of the reload gives up.
+constexpr size_t kMaxMovedOutputBytes = size_t{256} << 20;
+
 class Server final : public NbdServer {
  public:
   Server(EventLoop& loop, VolumeDirectory& directory, const NbdLimits& limits,
@@ -75,7 +78,7 @@ class Server final : public NbdServer {
       const uint64_t volume_id = session.get_volume_id();
       const bool is_selected = selection.all_connection_ids.contains(volume_id) ||
                                (!session.has_mutated() && selection.reader_ids.contains(volume_id));
-      session.set_draining(is_selected);
+      session.set_draining(is_selected, selection.can_move_output);
       if (is_selected && !session.is_drained()) {
         busy_ids.insert(volume_id);
       }
@@ -99,13 +102,16 @@ class Server final : public NbdServer {
   void export_connections(const reload::VolumeIds& volume_ids, reload::Transfer& transfer,
                           reload::DescriptorList& descriptors) override {
     std::vector<SessionId> removed_ids;
+    size_t output_bytes = 0;
     for (auto& [id, session] : sessions_) {
       if (!volume_ids.contains(session.get_volume_id())) {
         continue;
       }
       removed_ids.push_back(id);
       session.await_reconnection();
-      if (!session.is_remote() && session.is_drained()) {
+      if (!session.is_remote() && session.is_drained() &&
+          output_bytes + session.get_unsent_bytes() <= kMaxMovedOutputBytes) {
+        output_bytes += session.get_unsent_bytes();
         session.export_connection(*transfer.add_nbd_connections(), descriptors);
       }
     }

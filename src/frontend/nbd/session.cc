@@ -79,7 +79,9 @@ Session::Session(const Context& context, std::unique_ptr<Connection> connection,
 
 // A TCP connection also ends without a disconnect command when the network fails, and its client
 // then reconnects.
-Session::~Session() {
+Session::~Session() { record_end(); }
+
+void Session::record_end() {
   if (state_ == State::kDisconnecting) {
     record_clean_end();
   }
@@ -200,7 +202,7 @@ bool Session::poll_input_submitted(UnreadInput& input) const {
 
 bool Session::has_stalled_request() const {
   return has_partial_request() && executing_count_ == 0 && !is_draining_ &&
-         (!is_blocked_ || state_ == State::kAdmission) &&
+         (!is_blocked_ || (state_ == State::kAdmission && unsent_count_ > 0)) &&
          progress_time_ <= context_.loop.get_time() - context_.limits.memory.stall_timeout;
 }
 
@@ -258,11 +260,27 @@ void Session::finish_event() {
                                (is_closed_ || connection_->get_queued_bytes() == 0);
   if (is_disconnected && is_remote() && !is_closed_) {
     start_lingering();
+  } else if (is_disconnected && !is_closed_ && await_saved_end()) {
+    update_pause();
   } else if (state_ == State::kFailed || is_disconnected) {
     std::exchange(on_finished_, nullptr)();
   } else {
     update_pause();
   }
+}
+
+// A snapshot's reader often keeps running, and would count as a user again if the gateway crashed
+// before its next save. So the close that confirms the disconnect waits for that save.
+bool Session::await_saved_end() {
+  if (export_.volume && export_.volume->is_read_only()) {
+    record_end();
+    export_.registration.reset();
+    export_.volume.reset();
+    if (context_.directory.save_users(lifetime_.bind([this] { handle_close(); }))) {
+      linger_timer_.start(kLingerTimeout, [this] { handle_close(); });
+    }
+  }
+  return linger_timer_.is_pending();
 }
 
 void Session::update_pause() {
@@ -413,8 +431,10 @@ void Session::process_request_header() {
   expect_input(State::kAdmission, nullptr, 0);
 }
 
+// A mutation takes no memory while it waits for older connections, because they may need it.
 void Session::admit_request() {
-  if (!account_.try_charge_request(request_failure_ ? 0 : get_charged_bytes(request_, export_))) {
+  if ((writer_ && is_mutation(request_) && !request_failure_ && !writer_->poll_older_writers()) ||
+      !account_.try_charge_request(request_failure_ ? 0 : get_charged_bytes(request_, export_))) {
     is_blocked_ = true;
     return;
   }

@@ -61,9 +61,11 @@ class Session final : private WriterOrder::Source {
   bool is_in_handshake() const { return handshake_ != nullptr; }
   bool has_mutated() const { return writer_ && writer_->is_mutation_allowed(); }
   uint64_t get_volume_id() const;
-  void set_draining(bool is_draining);
-  // True if it reads no input, and has sent the reply to every request that it has submitted.
+  void set_draining(bool is_draining, bool can_move_output);
+  // True if it reads no input, and has the reply to every request that it has submitted. Those are
+  // sent, or can move.
   bool is_drained() const;
+  size_t get_unsent_bytes() const { return connection_->get_queued_bytes(); }
   // Call before a reload removes the session. Its client then stays a user of the export.
   void await_reconnection();
   // For a drained session on the Unix socket, which must then be destroyed.
@@ -100,8 +102,8 @@ class Session final : private WriterOrder::Source {
   WriterOrder::InputPoll track_unread_input() override;
   void close_for_newer_writer(std::string_view cause) override;
   bool poll_input_submitted(UnreadInput& input) const;
-  // True if a request has begun to arrive, and has waited stall_timeout for the client or for
-  // memory, which the writes that wait for it may hold.
+  // True if a request has begun to arrive, and has waited stall_timeout for the client to send it,
+  // or to accept earlier replies.
   bool has_stalled_request() const;
 
   // The event handlers. Each may destroy the session.
@@ -110,7 +112,10 @@ class Session final : private WriterOrder::Source {
   void handle_drain();
   void finish_event();
 
+  void record_end();
   void record_clean_end();
+  // Returns false if the connection can close at once.
+  bool await_saved_end();
   void update_pause();
   bool is_paused_by_drain() const;
   void inspect_socket();
@@ -165,6 +170,7 @@ class Session final : private WriterOrder::Source {
   Instant input_time_;          // The earliest at which the current input may have arrived.
   Instant request_input_time_;  // Of the header of `request_`.
   Instant last_drain_time_;
+  Instant drain_start_time_;  // Of a reload's drain.
 
   bool is_blocked_ = false;
   bool is_paused_ = false;
@@ -186,6 +192,7 @@ class Session final : private WriterOrder::Source {
   size_t unsent_count_ = 0;
   size_t unsent_charged_bytes_ = 0;
   Instant first_unsent_time_;
+  Lifetime lifetime_;
 };
 
 // Opens the export of a predecessor's connection.

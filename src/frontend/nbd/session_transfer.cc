@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "frontend/nbd/block_status.h"
+#include "frontend/nbd/reply.h"
 #include "frontend/nbd/session.h"
 #include "reload/descriptor_list.h"
 #include "reload/lease_transfer.h"
@@ -16,6 +17,8 @@ namespace {
 // Copying more would stall the other connections, so such a payload is first received to its end.
 constexpr size_t kMaxCopiedPayloadBytes = 128 << 10;
 constexpr Duration kPayloadTimeout = 1s;
+// So are the replies, until shortly before the reload would close the connection.
+constexpr Duration kReplyTimeout = 4s;
 
 }  // namespace
 
@@ -27,6 +30,11 @@ Session::Session(const Context& context, std::unique_ptr<Connection> connection,
   backlog_.assign(input.begin(), input.end());
   is_blocked_ = true;
   progress_time_ = input_time_ = context.loop.get_time();
+  if (const auto output = std::as_bytes(std::span(state.output())); !output.empty()) {
+    account_.charge_request(output.size());
+    queue_reply(Packet(), output.size());
+    connection_->send(Buffer::copy_from(output));
+  }
   if (writer_ && state.has_mutated()) {
     writer_->allow_mutations();
   } else if (writer_ && state.awaits_older_connections()) {
@@ -38,7 +46,16 @@ uint64_t Session::get_volume_id() const {
   return export_.volume && !export_.volume->has_ended() ? volume_id_ : reload::kNoVolumeId;
 }
 
-void Session::set_draining(bool is_draining) {
+void Session::set_draining(bool is_draining, bool can_move_output) {
+  if (!is_draining_) {
+    drain_start_time_ = context_.loop.get_time();
+  }
+  if (!is_remote() && (is_draining || is_draining_)) {
+    dynamic_cast<TransferableConnection&>(*connection_)
+        .set_sending_paused(is_draining && can_move_output && state_ != State::kDisconnecting &&
+                            executing_count_ == 0 &&
+                            drain_start_time_ + kReplyTimeout <= context_.loop.get_time());
+  }
   if (state_ != State::kDisconnecting &&
       (std::exchange(is_draining_, is_draining) || is_draining)) {
     resume_time_ = context_.loop.get_time();
@@ -97,8 +114,9 @@ void Session::export_connection(proto::reload::NbdConnection& state,
   }
   append_input(std::span(backlog_).subspan(backlog_offset_), 0);
   export_.registration.reset();  // The client has not ended, although its connection looks closed.
-  state.set_socket_descriptor(descriptors.add_descriptor(
-      dynamic_cast<TransferableConnection&>(*connection_).release_socket(input)));
+  state.set_socket_descriptor(
+      descriptors.add_descriptor(dynamic_cast<TransferableConnection&>(*connection_)
+                                     .release_socket(input, *state.mutable_output())));
 }
 
 Result<Export> reopen_export(const Session::Context& context,

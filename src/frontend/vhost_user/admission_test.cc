@@ -219,6 +219,98 @@ TEST_F(MigrationCheckTest, GuestWaitsForAGatewayThatHasOnlyReadTheMemoryTable) {
   run_until([&] { return !volume.requests.empty(); });
 }
 
+// The destination of a migrated guest, which has created a device for each of two attachments of
+// one gateway. The first disk's ring has a history, and a write.
+class UnstartedDiskTest : public ServerFixture {
+ protected:
+  class TwoVolumes final : public VolumeDirectory {
+   public:
+    explicit TwoVolumes(FakeDirectory& first) : first_(first) { second.token = first.token + 1; }
+    std::vector<std::string> list_names() const override { return {}; }
+    std::shared_ptr<void> subscribe_to_attachments(AttachmentHandler on_change) override {
+      return first_.subscribe_to_attachments(std::move(on_change));
+    }
+    Result<std::unique_ptr<Volume>> open_volume(const std::string& name) override {
+      return (get_plain_name(name) == "second" ? second : first_).open_volume(name);
+    }
+
+    FakeDirectory second;
+
+   private:
+    FakeDirectory& first_;
+  };
+
+  UnstartedDiskTest() {
+    client = make_client(
+        {.data_bytes = kDataBytes, .extra_protocol_features = kReplyAckProtocolFeature});
+    connect_client(*client);
+    answer_barriers();
+    execute_request({.data = {0, 512}});
+    STEADYDISK_CHECK(client->stop_queues());
+    client->discard_inflight_region();
+    submit_requests(kWrite, {3});
+    restart_gateway();
+    second_client = make_client({.data_bytes = kDataBytes / 2, .memory = client->share_memory()});
+    STEADYDISK_CHECK(second_client->connect_socket(get_path("second")) &&
+                     second_client->read_config());
+  }
+  ~UnstartedDiskTest() override { server.reset(); }
+
+  void restart_gateway() {
+    server.emplace(*loop, volumes, socket_directory);
+    const auto reference = std::make_shared<int>();
+    volume.on_attachment_change(
+        {append_export_token("second", volumes.second.token), true, reference});
+    set_attached(true);
+    run_until([&] { return reference.use_count() == 1; });
+  }
+  void answer_barriers() {
+    const Instant end_time = loop->get_time() + 20ms;
+    run_until([&] { return !client->take_config_change() && loop->get_time() >= end_time; });
+  }
+  void expect_wait_and_refusal() {
+    connect_client(*client);
+    answer_barriers();
+    EXPECT_THAT(list_pending_slots(), IsEmpty());
+    store_shared<uint16_t>(
+        get_pointer(second_client->get_queue().get_addresses().used_user_address),
+        SplitRing::kNeedsRecoveryFlag);
+    ASSERT_TRUE(second_client->connect_socket(get_path("second")) && second_client->start_queues());
+    run_until([&] { return !volume.stall_cause.empty() || !volume.requests.empty(); });
+    EXPECT_THAT(list_pending_slots(), IsEmpty());
+    EXPECT_THAT(volume.stall_cause, HasSubstr("restart the guest"));
+  }
+  void expect_service() {
+    run_until([&] { return !client->take_config_change() && !volume.requests.empty(); });
+    EXPECT_THAT(list_pending_slots(), ElementsAre(3));
+  }
+
+  TwoVolumes volumes{volume};
+  std::unique_ptr<Client> second_client;
+};
+
+TEST_F(UnstartedDiskTest, GuestWaitsForADiskWhoseStartHasFailed) {
+  second_client->close_socket();
+  expect_wait_and_refusal();
+}
+
+TEST_F(UnstartedDiskTest, GuestWaitsForADiskThatHasNotReconnectedAfterARestart) {
+  restart_gateway();
+  expect_wait_and_refusal();
+}
+
+TEST_F(UnstartedDiskTest, DiskThatTheGuestDoesNotUseDelaysNoOther) {
+  connect_client(*client);
+  expect_service();
+}
+
+TEST_F(UnstartedDiskTest, DetachOfTheMissingDiskEndsTheWait) {
+  second_client->close_socket();
+  connect_client(*client);
+  volume.on_attachment_change({append_export_token("second", volumes.second.token), false});
+  expect_service();
+}
+
 // A signal can end a process at any boundary of a system call.
 TEST(StopReplyTest, FlagAndReplyChangeInTheSameSystemCall) {
   const MappingPointer memory = MemoryMapper().create_mapping("flag", 1).value();

@@ -82,6 +82,12 @@ bool BlockQueue::is_idle() const {
   return is_halted_ ? submitted_count_ == 0 : virtqueue_ && !virtqueue_->has_unpublished_heads();
 }
 
+void BlockQueue::record_known_size(uint64_t size_bytes) {
+  if (virtqueue_ && open_ring()) {
+    virtqueue_->get_ring().record_known_size(size_bytes);
+  }
+}
+
 BlockQueue::ClosedRing BlockQueue::close_ring() {
   if (!virtqueue_) {
     return {};

@@ -55,6 +55,8 @@ class BlockQueue final : public QueueScheduler::Task {
 
   // True if every request that the queue will complete has been published.
   bool is_idle() const;
+  // Call before close_ring(), for a ring that the front end stops.
+  void record_known_size(uint64_t size_bytes);
   // For a disabled and idle queue, which must then be destroyed.
   ClosedRing close_ring();
 

@@ -45,6 +45,8 @@ class Client {
   Result<std::vector<uint32_t>> stop_queues();
   // Empties the stopped queues, and discards the inflight region.
   void reset_device();
+  // A migration does so too, and keeps the queues.
+  void discard_inflight_region() { inflight_region_.reset(); }
   DriverQueue& get_queue(size_t index = 0) { return queues_[index]; }
 
   // Guest memory starts at guest address zero with `data_bytes` for the caller's buffers.

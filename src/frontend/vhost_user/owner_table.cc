@@ -20,14 +20,14 @@ std::string make_file_name(const std::string& export_name, const char* extension
   return export_name.substr(get_plain_name(export_name).size() + 1) + extension;
 }
 
+}  // namespace
+
 // A reused id is harmless: its new process creates a device before it uses one.
 bool is_same_process(const ClientAddress& first, const ClientAddress& second) {
   return first.process_inode != 0 && second.process_inode != 0
              ? first.process_inode == second.process_inode
              : first.process_id != 0 && first.process_id == second.process_id;
 }
-
-}  // namespace
 
 OwnerTable::OwnerTable(UringEventLoop& loop, std::filesystem::path directory)
     : loop_(loop), directory_(std::move(directory)) {
@@ -77,6 +77,12 @@ Result<std::shared_ptr<void>> OwnerTable::claim_attachment(const std::string& ex
     entry.is_saving = true;
     save_owner(file_name, process);
     return std::shared_ptr<void>();
+  });
+}
+
+size_t OwnerTable::count_attachments(const ClientAddress& process) const {
+  return std::ranges::count_if(entries_, [&](const auto& entry) {
+    return entry.second.owner && is_same_process(*entry.second.owner, process);
   });
 }
 

@@ -16,6 +16,8 @@
 
 namespace steadydisk::vhost_user {
 
+bool is_same_process(const ClientAddress& first, const ClientAddress& second);
+
 // An attachment serves only its owner: the last process that has created a device for it. So a
 // migration's paused source cannot repeat a write over its destination's. Each owner is in a file
 // before it is served, and so outlives the gateway's process.
@@ -28,6 +30,8 @@ class OwnerTable {
   // repeat the call.
   Result<std::shared_ptr<void>> claim_attachment(const std::string& export_name,
                                                  const ClientAddress& process, bool is_new_device);
+  // Includes those whose connection has ended. It visits every attachment.
+  size_t count_attachments(const ClientAddress& process) const;
   void remove_attachment(const std::string& export_name);
   // True if the owner's previous connection is known to have followed a complete handshake. Only
   // one connection gets that answer, also across restarts, because its own handshake can fail.

@@ -10,7 +10,17 @@ Server::Server(UringEventLoop& loop, VolumeDirectory& directory,
     : scheduler_(loop, limits),
       owners_(loop, socket_directory),
       exit_watcher_(loop),
-      context_{loop, directory, scheduler_, unmap_workers_, owners_, exit_watcher_},
+      context_{loop,
+               directory,
+               scheduler_,
+               unmap_workers_,
+               owners_,
+               exit_watcher_,
+               [this](absl::FunctionRef<void(const Session&)> visit) {
+                 for (const auto& [export_name, session] : sessions_) {
+                   visit(*session);
+                 }
+               }},
       sockets_(loop, std::move(socket_directory),
                [this](const std::string& export_name, FileDescriptor socket) {
                  accept_connection(export_name, std::move(socket));
@@ -83,6 +93,19 @@ void Server::export_connections(const reload::VolumeIds& volume_ids, reload::Tra
       session.export_connection(*transfer.add_vhost_user_connections(), descriptors);
     }
     entry = is_selected ? sessions_.erase(entry) : std::next(entry);
+  }
+  if (!volume_ids.contains(reload::kNoVolumeId)) {
+    return;
+  }
+  // The successor finds each of these sockets closed, and then watches its peer.
+  for (ExitWatcher::ClosedConnection& closed : exit_watcher_.take_connections()) {
+    proto::reload::VhostUserConnection& state = *transfer.add_vhost_user_connections();
+    state.set_socket_descriptor(descriptors.add_duplicate(*closed.socket));
+    state.set_export_name(closed.export_name);
+    state.mutable_ended_tokens()->Add(closed.plain_name_tokens.begin(),
+                                      closed.plain_name_tokens.end());
+    context_.directory.export_ended_uses(closed.plain_name_tokens);
+    closed.on_exit();
   }
 }
 

@@ -1,7 +1,10 @@
 #include "frontend/vhost_user/session.h"
 
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "reload/lease_transfer.h"
 #include "uring/peer_process.h"
@@ -19,6 +22,8 @@ constexpr Duration kReopenInterval = 1s;
 // Of a worker or of another device's check. After kMaxAdmissionDelay, it is kReopenInterval.
 constexpr Duration kPollInterval = 500us;
 constexpr Duration kMaxAdmissionDelay = 5s;
+// QEMU connects on another thread, and fails a start until its main loop has seen the result.
+constexpr Duration kConnectionDelay = 1s;
 // Once QEMU before 9.1 has lost a connection with its device stopped, it reconnects without a
 // handshake.
 constexpr Duration kSilenceTimeout = 5s;
@@ -43,6 +48,7 @@ Session::Session(Context& context, FileDescriptor socket, std::string export_nam
       continuation_timer_(context.loop) {}
 
 void Session::admit_client() {
+  connection_time_ = context_.loop.get_time();
   if (const Result<> opened = open_export(export_name_); !opened) {
     log_warning("refusing the client: " + opened.error().message);
   } else if (is_plain_name(export_name_)) {
@@ -199,6 +205,7 @@ Result<> Session::handle_message(Message& message) {
       return send_number(kProtocolFeatures | (has_owner_ ? kMemorySlotsProtocolFeature : 0));
     case kSetOwner:
       has_owner_ = true;
+      connection_time_ = context_.loop.get_time();
       break;
     case kGetQueueCount:
       return send_number(kMaxQueueCount);
@@ -280,7 +287,11 @@ Result<> Session::send_config(Message& message) {
     return send_message(*socket_, kGetConfig, kReplyFlag, {});
   }
   record_handshake();
-  reported_size_ = export_->get_size();
+  // QEMU 7.2 tells its guest only of a size that differs from its own, so the barrier's query gets
+  // one between the old and the new size. announce_size() follows the admission.
+  const bool needs_change = std::exchange(has_missed_resize_, false) && migration_check_ &&
+                            reported_size_ == export_->get_size();
+  reported_size_ = export_->get_size() - (needs_change ? kSectorSize : 0);
   const virtio_blk_config config = make_device_config(*reported_size_);
   size_t offset = header->offset;
   for (std::byte& byte : std::span(message.payload).subspan(sizeof(ConfigHeader))) {
@@ -389,9 +400,14 @@ Result<> Session::begin_migration_check() {
       .map([this](std::unique_ptr<MigrationCheck> check) { migration_check_ = std::move(check); });
 }
 
+bool Session::supports_barrier() const {
+  return channel_ && (settings_.get_protocol_features() & kReplyAckProtocolFeature) != 0;
+}
+
 // QEMU sets up all rings of a device before it enables one.
 Result<> Session::check_rings() {
   bool is_stale = false;
+  has_missed_resize_ = false;
   is_first_start_ = true;
   start_time_ = context_.loop.get_time();
   for (uint32_t index = 0; index < settings_.get_queue_count(); ++index) {
@@ -399,14 +415,76 @@ Result<> Session::check_rings() {
     if (queue && queue->kick) {
       const auto ring = SplitRing::map_ring(queue->memory, queue->layout);
       is_stale |= ring && Virtqueue::has_stale_memory(*ring, queue->inflight_log);
+      has_missed_resize_ |= ring && ring->has_other_known_size(export_->get_size());
       is_first_start_ &= !(queue->inflight_log && queue->inflight_log->has_started());
     }
   }
-  needs_barrier_ = is_first_start_ && channel_ &&
-                   (settings_.get_protocol_features() & kReplyAckProtocolFeature) != 0;
+  needs_barrier_ = is_first_start_ && supports_barrier();
   return (migration_check_ ? Result<>() : begin_migration_check()).and_then([&] {
     return migration_check_->record_result(is_stale);
   });
+}
+
+// True if the rings have completed requests under another front end. A reset zeroes them.
+bool Session::is_resuming_rings() const {
+  for (uint32_t index = 0; index < settings_.get_queue_count(); ++index) {
+    if (const auto queue = settings_.make_queue_settings(index);
+        queue && queue->kick && queue->inflight_log) {
+      if (const auto ring = SplitRing::map_ring(queue->memory, queue->layout);
+          ring && ring->load_used_index() != 0) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// The guest's devices are the attachments that its process owns. Returns the last time at which
+// one connected that has not started, or Instant::min(). Returns nothing if the start of one may
+// have failed: QEMU repeats that only after a handshake, or when the guest resumes.
+std::optional<Instant> Session::find_unstarted_device_time() const {
+  std::set<const void*> connected_claims;
+  Instant unstarted_time = Instant::min();
+  context_.visit_sessions([&](const Session& other) {
+    if (!other.owner_claim_ || !is_same_process(other.process_, process_) ||
+        is_closed_by_peer(*other.socket_)) {
+      return;
+    }
+    if (&other == this || other.has_started_queue_) {
+      connected_claims.insert(other.owner_claim_.get());
+    } else if (other.has_owner_ || other.connection_time_ + kConnectionDelay <= start_time_) {
+      connected_claims.insert(other.owner_claim_.get());
+      unstarted_time = std::max(unstarted_time, other.connection_time_);
+    }
+  });
+  return connected_claims.size() >= context_.owners.count_attachments(process_)
+             ? std::optional(unstarted_time)
+             : std::nullopt;
+}
+
+// True once every device that the guest uses has begun its migration check. QEMU replies to a
+// barrier from its main loop, and so after it has started all such devices that are connected.
+bool Session::poll_other_devices() {
+  const std::optional<Instant> unstarted_time =
+      is_resuming_rings() ? find_unstarted_device_time() : Instant::min();
+  if (!unstarted_time) {
+    return false;
+  }
+  const Instant now = context_.loop.get_time();
+  const bool has_unstarted_device = *unstarted_time != Instant::min();
+  if (!supports_barrier()) {
+    return !has_unstarted_device ||
+           now >= std::max(*unstarted_time, start_time_) + kMaxAdmissionDelay;
+  }
+  if (channel_->is_awaiting_reply()) {
+    return false;
+  }
+  if (std::exchange(needs_barrier_, false) ||
+      (has_unstarted_device && barrier_time_ <= *unstarted_time)) {
+    barrier_time_ = now;
+    channel_->send_config_change(/*needs_reply=*/true);
+  }
+  return !channel_->is_awaiting_reply();
 }
 
 void Session::poll_admission() {
@@ -418,11 +496,9 @@ void Session::poll_admission() {
         if (!is_owner || !is_first_start_) {
           return is_owner;
         }
-        // QEMU replies from its main loop, and so after it has started all devices of its guest.
-        if (std::exchange(needs_barrier_, false)) {
-          channel_->send_config_change(/*needs_reply=*/true);
-        }
-        return channel_ && channel_->is_awaiting_reply() ? false : migration_check_->poll_results();
+        const bool have_all_begun = poll_other_devices();
+        return migration_check_->poll_results().map(
+            [&](bool are_all_decided) { return have_all_begun && are_all_decided; });
       });
   if (!is_admitted) {
     handle_queue_failure(is_admitted.error());
@@ -449,6 +525,9 @@ Result<> Session::finish_stop() {
     }
     if (!queue->second.is_idle()) {
       return {};
+    }
+    if (reported_size_) {
+      queue->second.record_known_size(*reported_size_);
     }
     ring = queue->second.close_ring();
     queues_.erase(queue);
@@ -523,7 +602,9 @@ void Session::close_connection(const Error& error) {
       channel_->has_closed_first()) {
     on_clean_end_();
   } else if (on_clean_end_) {
-    context_.exit_watcher.watch_peer(export_name_, *socket_, std::move(on_clean_end_));
+    shutdown(socket_->get(), SHUT_RDWR);  // The watcher keeps it only to identify the peer.
+    context_.exit_watcher.watch_peer(
+        {export_name_, socket_, plain_name_tokens_, std::move(on_clean_end_)});
   }
   std::exchange(on_finished_, nullptr)();
 }

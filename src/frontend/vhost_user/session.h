@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -33,6 +36,7 @@ class Session {
     WorkerPool& unmap_workers;
     OwnerTable& owners;
     ExitWatcher& exit_watcher;
+    std::function<void(absl::FunctionRef<void(const Session&)>)> visit_sessions;
     ThrottledWarning connection_warning;
   };
 
@@ -84,7 +88,11 @@ class Session {
   Result<> start_queue(uint32_t index, const QueueSettings& settings);
   void flag_unserved_ring(uint32_t index, const QueueSettings& settings);
   Result<> begin_migration_check();
+  bool supports_barrier() const;
   Result<> check_rings();
+  bool is_resuming_rings() const;
+  std::optional<Instant> find_unstarted_device_time() const;
+  bool poll_other_devices();
   void poll_admission();
   // Answers kGetRingBase if its queue is idle.
   Result<> finish_stop();
@@ -123,7 +131,10 @@ class Session {
   std::unique_ptr<MigrationCheck> migration_check_;
   bool is_first_start_ = false;  // No back end has served these rings in this front end.
   bool needs_barrier_ = false;
+  bool has_missed_resize_ = false;  // The guest knows another size than its front end may.
   Instant start_time_;
+  Instant barrier_time_ = Instant::min();
+  Instant connection_time_;  // Of the accept, or of the last handshake.
   std::optional<BackEndChannel> channel_;
   std::optional<BlockQueue::Context> queue_context_;
   std::map<uint32_t, BlockQueue> queues_;        // The started ones.

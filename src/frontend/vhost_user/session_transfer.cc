@@ -180,6 +180,7 @@ Result<> Session::import_connection(const VhostUserConnection& state,
   is_first_start_ = state.is_first_start();
   needs_barrier_ = state.needs_barrier();
   start_time_ = context_.loop.get_time();
+  connection_time_ = has_owner_ ? start_time_ : Instant();
   if (export_ && !state.started_queue_indexes().empty()) {
     WriterOrder::Writer& writer = register_writer();
     state.has_mutated() ? writer.allow_mutations() : writer.follow_older_writers();

@@ -1,6 +1,18 @@
 #include "frontend/vhost_user/split_ring.h"
 
 namespace steadydisk::vhost_user {
+namespace {
+
+// The event index of a started ring is near its used index. A record is at one of these distances.
+// Saved guests hold it, so every later release must use the same values.
+constexpr uint16_t kMinRecordDistance = 0x4000;
+constexpr uint16_t kRecordCount = 32749;  // A prime.
+
+uint16_t compute_record_distance(uint64_t size_bytes) {
+  return kMinRecordDistance + size_bytes % kRecordCount;
+}
+
+}  // namespace
 
 Result<SplitRing> SplitRing::map_ring(std::shared_ptr<const GuestMemory> memory,
                                       const RingLayout& layout) {
@@ -79,6 +91,23 @@ bool SplitRing::needs_recovery() const {
 
 void SplitRing::set_needs_recovery(bool needs_recovery) {
   store_used_field(kRingFlagsOffset, needs_recovery ? kNeedsRecoveryFlag : 0);
+}
+
+void SplitRing::record_known_size(uint64_t size_bytes) {
+  if (layout_.has_event_indexes) {
+    store_used_field(get_slot_offset<UsedEntry>(layout_.size),
+                     load_used_index() + compute_record_distance(size_bytes));
+  }
+}
+
+bool SplitRing::has_other_known_size(uint64_t size_bytes) const {
+  if (!layout_.has_event_indexes) {
+    return false;
+  }
+  const uint16_t distance =
+      load_shared<uint16_t>(used_ + get_slot_offset<UsedEntry>(layout_.size)) - load_used_index();
+  return distance >= kMinRecordDistance && distance < kMinRecordDistance + kRecordCount &&
+         distance != compute_record_distance(size_bytes);
 }
 
 void SplitRing::store_used_field(size_t offset, uint16_t value) {

@@ -43,6 +43,12 @@ class SplitRing {
     return {used_ + kRingFlagsOffset, sizeof(uint16_t)};
   }
 
+  // A stopped ring carries a hash of the disk size that its guest knows, because QEMU migrates no
+  // such size. It is in the event index, which each start rewrites.
+  void record_known_size(uint64_t size_bytes);
+  // False if the ring has no record.
+  bool has_other_known_size(uint64_t size_bytes) const;
+
   // Marks the used ring dirty if it has changed since the last call.
   Result<> log_changes();
 

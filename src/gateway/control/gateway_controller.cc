@@ -33,6 +33,8 @@ GatewayController::GatewayController(Environment environment, ClusterId cluster_
            .on_duplicate = [this](const Error& error) { environment_.on_fatal_error(error); }}) {
   context_.on_change = [this] { schedule_advance(); };
   exports_.get_users().on_change = lifetime_.bind([this] { state_file_.mark_changed(); });
+  exports_.get_users().is_socket_open_at_peer = environment_.options.is_socket_open_at_peer;
+  exports_.get_users().get_time = [&loop = runtime_.loop] { return loop.get_time(); };
   context_.checks_snapshot_names = true;
   exports_.get_keys().set_cache(environment_.options.key_cache);
   version_subscription_ =

@@ -31,6 +31,7 @@ class GatewayController final : public reload::Core {
 
   ClusterId get_cluster_id() const { return context_.pool.get_cluster_id(); }
   ExportTable& get_exports() { return exports_; }
+  void save_state(Callback<> on_done) { state_file_.request_save(std::move(on_done)); }
   bool is_admitted() const { return admission_.is_admitted(); }
 
   // Call once, before the handlers. `state` has no cluster_id if the gateway had no state file.

@@ -24,6 +24,8 @@ struct GatewayOptions {
   AuditLog* audit_log = nullptr;            // Optional. It must outlive the gateway.
   KeyCache* key_cache = nullptr;            // Optional. It must outlive the gateway.
   std::function<bool(uint32_t process_id)> is_process_running = [](uint32_t) { return true; };
+  std::function<bool(const std::string& socket_id)> is_socket_open_at_peer =
+      [](const std::string&) { return true; };
   uint64_t predecessor_session_id = 0;  // Nonzero for the successor of a reload.
 };
 

@@ -58,6 +58,11 @@ void GatewayStateFile::mark_changed() {
   handlers_.on_change();
 }
 
+void GatewayStateFile::request_save(Callback<> on_done) {
+  save_waiters_.push_back(std::move(on_done));
+  mark_changed();
+}
+
 void GatewayStateFile::mark_placements_changed() {
   if (!placement_save_timer_.is_pending()) {
     placement_save_timer_.start(kPlacementSaveDelayPerByte * size_bytes_,
@@ -101,8 +106,12 @@ void GatewayStateFile::save_state() {
   saving_revision_ = received_revision_;
   file_.save_parts(
       std::move(contents),
-      lifetime_.bind([this, grants = std::move(grants)](const Result<>& result) mutable {
+      lifetime_.bind([this, grants = std::move(grants),
+                      waiters = std::exchange(save_waiters_, {})](const Result<>& result) mutable {
         handle_save(result, std::move(grants));
+        for (Callback<>& waiter : waiters) {
+          waiter();
+        }
       }));
 }
 

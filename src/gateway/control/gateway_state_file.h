@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "gateway/export/export_table.h"
 #include "gateway/export/gateway_state.pb.h"
@@ -28,6 +29,8 @@ class GatewayStateFile {
   GatewayStateFile(EventLoop& loop, StateFile& file, ExportTable& exports, Handlers handlers);
 
   void mark_changed();
+  // `on_done` runs after the next save to begin, with or without success.
+  void request_save(Callback<> on_done);
   // Only the placements of groups have changed.
   void mark_placements_changed();
   void advance_saves();
@@ -60,6 +63,7 @@ class GatewayStateFile {
   uint64_t received_revision_ = 0;
   uint64_t saving_revision_ = 0;
   uint64_t applied_revision_ = 0;
+  std::vector<Callback<>> save_waiters_;  // For the next save.
   Timer save_timer_;
   Timer placement_save_timer_;
   Lifetime lifetime_;

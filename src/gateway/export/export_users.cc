@@ -8,6 +8,33 @@ namespace {
 
 // The reconnect-delay that docs/operations/qemu.md recommends.
 constexpr Duration kReconnectionTimeout = 24h;
+constexpr Duration kRefreshInterval = kClosedSocketLifetime / 4;
+
+Instant get_connected_time(const proto::ExportUser& user) {
+  return Instant(std::chrono::nanoseconds(user.connected_nanoseconds()));
+}
+
+void set_connected_time(proto::ExportUser& user, Instant time) {
+  user.set_connected_nanoseconds(time.time_since_epoch() / 1ns);
+}
+
+bool has_same_host(const proto::ExportUser& awaited, const proto::ExportUser& user) {
+  return awaited.token() == user.token() && awaited.is_remote() && user.is_remote() &&
+         (awaited.host().empty() || awaited.host() == user.host());
+}
+
+// Removes one of `awaited_users` whose reconnection `user` can be.
+bool erase_replaced_user(std::vector<proto::ExportUser>& awaited_users,
+                         const proto::ExportUser& user) {
+  const auto replaced = std::ranges::find_if(awaited_users, [&](const proto::ExportUser& awaited) {
+    return has_same_host(awaited, user) && awaited.socket_id().empty();
+  });
+  if (replaced == awaited_users.end()) {
+    return false;
+  }
+  awaited_users.erase(replaced);
+  return true;
+}
 
 }  // namespace
 
@@ -20,6 +47,14 @@ std::shared_ptr<const proto::ExportUser> ExportUsers::add_connection(const Expor
   user->set_process_id(client.process_id);
   user->set_is_remote(!client.host.empty());
   user->set_host(client.host);
+  if (!client.socket_id.empty()) {
+    user->set_socket_id(client.socket_id);
+    set_connected_time(*user, get_time());
+  }
+  if (std::ranges::any_of(awaited_users_,
+                          [&](const auto& awaited) { return has_same_host(awaited, *user); })) {
+    candidates_.emplace(&*user, false);
+  }
   const auto is_same_user = [&](const proto::ExportUser& awaited) {
     return awaited.token() == use.token && awaited.process_id() == client.process_id &&
            !awaited.is_remote() && !user->is_remote();
@@ -36,18 +71,45 @@ std::shared_ptr<const proto::ExportUser> ExportUsers::add_connection(const Expor
   }
   on_change();
   return {&*user, [this, user](const proto::ExportUser*) {
+            if (candidates_.contains(&*user)) {
+              replace_reconnected_users();
+              candidates_.erase(&*user);
+            }
             connected_users_.erase(user);
             on_change();
           }};
 }
 
 void ExportUsers::record_first_mutation(const proto::ExportUser& user) {
-  const auto replaced = std::ranges::find_if(awaited_users_, [&](const proto::ExportUser& awaited) {
-    return awaited.token() == user.token() && awaited.is_remote() && user.is_remote() &&
-           (awaited.host().empty() || awaited.host() == user.host());
-  });
-  if (replaced != awaited_users_.end()) {
-    awaited_users_.erase(replaced);
+  if (const auto candidate = candidates_.find(&user); candidate != candidates_.end()) {
+    candidate->second = true;
+    replace_reconnected_users();
+  }
+}
+
+void ExportUsers::replace_reconnected_users() {
+  if (std::erase_if(candidates_, [this](const auto& candidate) {
+        return candidate.second && replace_user(*candidate.first);
+      }) > 0) {
+    on_change();
+  }
+}
+
+bool ExportUsers::replace_user(const proto::ExportUser& user) {
+  for (proto::ExportUser& awaited : awaited_users_) {
+    if (has_same_host(awaited, user)) {
+      detect_closed_socket(awaited);
+    }
+  }
+  return erase_replaced_user(awaited_users_, user);
+}
+
+// After kClosedSocketLifetime, a missing socket says nothing about its client.
+void ExportUsers::detect_closed_socket(proto::ExportUser& awaited) {
+  if (!awaited.socket_id().empty() &&
+      get_time() < get_connected_time(awaited) + kClosedSocketLifetime &&
+      !is_socket_open_at_peer(awaited.socket_id())) {
+    awaited.clear_socket_id();
     on_change();
   }
 }
@@ -59,6 +121,9 @@ void ExportUsers::adopt_connections(absl::FunctionRef<void()> import_connections
 }
 
 void ExportUsers::add_awaited_user(const proto::ExportUser& user, Instant now) {
+  if (candidates_.erase(&user) > 0) {
+    replace_user(user);
+  }
   awaited_users_.push_back(user);
   reconnection_deadline_ = now + kReconnectionTimeout;
   on_change();
@@ -66,7 +131,13 @@ void ExportUsers::add_awaited_user(const proto::ExportUser& user, Instant now) {
 
 void ExportUsers::fill_state(proto::GatewayState& state) const {
   state.mutable_users()->Add(connected_users_.begin(), connected_users_.end());
-  state.mutable_users()->Add(awaited_users_.begin(), awaited_users_.end());
+  // A reader and the user that it would replace count once, because a successor's client replaces
+  // only one.
+  std::vector<proto::ExportUser> awaited_users = awaited_users_;
+  for (const auto& [user, has_mutated] : candidates_) {
+    erase_replaced_user(awaited_users, *user);
+  }
+  state.mutable_users()->Add(awaited_users.begin(), awaited_users.end());
 }
 
 void ExportUsers::load_state(const proto::GatewayState& state, bool is_present_boot, Instant now) {
@@ -74,12 +145,38 @@ void ExportUsers::load_state(const proto::GatewayState& state, bool is_present_b
   std::erase_if(awaited_users_, [&](const proto::ExportUser& user) {
     return !is_present_boot && !user.is_remote();
   });
+  for (proto::ExportUser& user : awaited_users_) {
+    if (!is_present_boot && user.has_connected_nanoseconds()) {
+      set_connected_time(user, now - kClosedSocketLifetime);
+    }
+  }
   reconnection_deadline_ = now + kReconnectionTimeout;
+}
+
+void ExportUsers::refresh_connected_times(Instant now) {
+  if (now < refresh_time_ + kRefreshInterval) {
+    return;
+  }
+  refresh_time_ = now;
+  for (proto::ExportUser& user : connected_users_) {
+    if (user.has_connected_nanoseconds()) {
+      set_connected_time(user, now);
+      on_change();
+    }
+  }
 }
 
 void ExportUsers::forget_absent_users(Instant now,
                                       const std::function<bool(uint32_t)>& is_process_running) {
+  refresh_connected_times(now);
+  for (proto::ExportUser& awaited : awaited_users_) {
+    detect_closed_socket(awaited);
+  }
+  replace_reconnected_users();
   const auto is_absent = [&](const proto::ExportUser& user) {
+    if (user.has_connected_nanoseconds()) {
+      return now >= get_connected_time(user) + kClosedSocketLifetime + kReconnectionTimeout;
+    }
     return user.process_id() == 0 ? now >= reconnection_deadline_
                                   : !is_process_running(user.process_id());
   };

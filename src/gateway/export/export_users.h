@@ -5,8 +5,10 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "base/callback.h"
@@ -22,12 +24,16 @@ class ExportUsers {
  public:
   // The result of fill_state() is outdated. It must only schedule work.
   Callback<> on_change = [] {};
+  // These two are called only for clients with a `socket_id`.
+  std::function<bool(const std::string& socket_id)> is_socket_open_at_peer;
+  std::function<Instant()> get_time;
 
   // The connection is listed until the result is destroyed.
   std::shared_ptr<const proto::ExportUser> add_connection(const ExportUse& use,
                                                           const ClientAddress& client);
   // A TCP connection has no identity, and any tool may open and read an export. So it replaces one
-  // awaited user of its host only once it mutates. `user` is a result of add_connection().
+  // awaited user of its host only once it has mutated, and that user has closed its own connection.
+  // `user` is a result of add_connection().
   void record_first_mutation(const proto::ExportUser& user);
   // `import_connections` adds a predecessor's connections. Each stands only for its own user.
   void adopt_connections(absl::FunctionRef<void()> import_connections);
@@ -45,9 +51,18 @@ class ExportUsers {
   }
 
  private:
+  void replace_reconnected_users();
+  // Returns false if `user` can be the reconnection of no awaited user.
+  bool replace_user(const proto::ExportUser& user);
+  void detect_closed_socket(proto::ExportUser& awaited);
+  void refresh_connected_times(Instant now);
+
   std::list<proto::ExportUser> connected_users_;
   std::vector<proto::ExportUser> awaited_users_;
+  // The TCP connections that may still replace an awaited user, and whether each has mutated.
+  std::map<const proto::ExportUser*, bool> candidates_;
   Instant reconnection_deadline_;
+  Instant refresh_time_;  // Of the `connected_nanoseconds` in `connected_users_`.
   bool is_adopting_ = false;
 };
 

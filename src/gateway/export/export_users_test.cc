@@ -59,5 +59,71 @@ TEST_F(ExportUsersTest, AdoptedConnectionStandsForOneUserOfItsProcess) {
   EXPECT_EQ(users.get_awaited_users().size(), 1);
 }
 
+// A TCP client was connected at time zero, when its gateway stopped.
+class TcpUserTest : public ExportUsersTest {
+ protected:
+  TcpUserTest() {
+    users.get_time = [this] { return now; };
+    users.is_socket_open_at_peer = [this](const std::string& id) { return open_ids.contains(id); };
+    restart_gateway(connect_client("idle"));
+  }
+  std::shared_ptr<const proto::ExportUser> connect_client(const std::string& socket_id) {
+    open_ids.insert(socket_id);
+    return users.add_connection(use, {.host = "192.0.2.1", .socket_id = socket_id});
+  }
+  void restart_gateway(std::shared_ptr<const proto::ExportUser> connection,
+                       bool is_present_boot = true) {
+    state.Clear();
+    users.fill_state(state);
+    connection.reset();
+    users.load_state(state, is_present_boot, now);
+  }
+  void advance_time(Duration duration) {
+    users.forget_absent_users(now += duration, [](uint32_t) { return true; });
+  }
+  size_t count_users_after_write() {
+    users.record_first_mutation(*connect_client("writer"));
+    return users.get_awaited_users().size();
+  }
+
+  Instant now;
+  std::set<std::string> open_ids;
+};
+
+TEST_F(TcpUserTest, WriterReplacesOnlyAUserThatHasClosedItsConnection) {
+  EXPECT_EQ(count_users_after_write(), 1);
+  open_ids.clear();
+  advance_time(1s);
+  EXPECT_EQ(users.get_awaited_users().size(), 1);
+  advance_time(1h);
+  EXPECT_EQ(count_users_after_write(), 0);
+}
+
+TEST_F(TcpUserTest, ExpiredSocketIsNoEvidenceOfAClose) {
+  open_ids.clear();
+  advance_time(kClosedSocketLifetime);
+  EXPECT_EQ(count_users_after_write(), 1);
+  now += 23h;
+  restart_gateway(nullptr);
+  advance_time(1h);
+  EXPECT_THAT(users.get_awaited_users(), IsEmpty());
+}
+
+TEST_F(TcpUserTest, RebootIsNoEvidenceOfAClose) {
+  open_ids.clear();
+  restart_gateway(nullptr, /*is_present_boot=*/false);
+  EXPECT_EQ(count_users_after_write(), 1);
+}
+
+TEST_F(TcpUserTest, ClientThatReadsBetweenRestartsCountsOnce) {
+  open_ids.clear();
+  auto reader = connect_client("reader");
+  advance_time(1s);
+  advance_time(1h);
+  restart_gateway(std::move(reader));
+  open_ids.clear();
+  EXPECT_EQ(count_users_after_write(), 0);
+}
+
 }  // namespace
 }  // namespace steadydisk

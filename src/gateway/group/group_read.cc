@@ -119,18 +119,41 @@ bool GroupRead::is_confirmed() const {
   return has_quorum([](const Source& source) { return source.has_confirmed; });
 }
 
+// With the same membership, a round inherits the requests whose replies may be in transit, and data
+// that lacks only a confirmation. On a slow link, their repetitions would never arrive in time.
 void GroupRead::start_round() {
-  const auto members = group_.rank_read_members(is_snapshot());
-  for (size_t index = 0; index < sources_.size(); ++index) {
-    Source& source = sources_[index];
+  const uint64_t version = group_.get_stream().get_locator().get_membership().get_version();
+  const bool has_same_membership = std::exchange(membership_version_, version) == version;
+  // Two confirmations that are no quorum have an address conflict, which a new round may not.
+  if (!has_same_membership || is_snapshot() ||
+      std::ranges::count(sources_, true, &Source::has_confirmed) > 1) {
+    data_reply_.reset();
+  }
+  auto members = group_.rank_read_members(is_snapshot());
+  absl::InlinedVector<Source*, kReplicaCount> free_sources;
+  for (Source& source : sources_) {
+    const bool is_inherited =
+        (data_reply_ && source.member.id == data_member_id_) ||
+        (has_same_membership && source.is_pending() && source.exchange.may_have_reply_in_transit());
+    if (!is_inherited) {
+      free_sources.push_back(&source);
+    } else if (const auto ranked = std::ranges::find(members, source.member);
+               ranked != members.end()) {
+      source.is_suspect = false;
+      members.erase(ranked);
+    }
+  }
+  for (size_t index = 0; index < free_sources.size(); ++index) {
+    Source& source = *free_sources[index];
     source.exchange.close();
     source.member = index < members.size() ? members[index] : Member{};
     source.data = source.confirm = index < members.size() ? Progress::kUnsent : Progress::kEnded;
     source.is_suspect = source.has_confirmed = source.is_corrupt = false;
   }
-  membership_version_ = group_.get_stream().get_locator().get_membership().get_version();
-  round_start_time_ = pool_.get_time();
-  data_reply_.reset();
+  // The hedge delay must learn the whole latency of an inherited request.
+  if (free_sources.size() == sources_.size()) {
+    round_start_time_ = pool_.get_time();
+  }
   needs_barrier_ = is_round_ended_ = false;
   timer_.start(get_hedge_delay().get_delay(), [this] { hedge_requests(); });
   send_missing_requests();
@@ -247,12 +270,7 @@ void GroupRead::hedge_requests() {
 }
 
 void GroupRead::retry_round() {
-  // On a slow link, the requests of a new round would only queue behind these replies.
-  if (std::ranges::any_of(sources_, [](const Source& source) {
-        return source.is_pending() && source.exchange.is_behind_backlog();
-      })) {
-    timer_.start(kMaxRetryDelay, [this] { retry_round(); });
-  } else if (is_every_copy_corrupt_ && kind_ == Kind::kData && blocks_.count > 1) {
+  if (is_every_copy_corrupt_ && kind_ == Kind::kData && blocks_.count > 1) {
     read_blocks_separately();
   } else if (is_every_copy_corrupt_ &&
              pool_.get_time() - corruption_->start_time >= kRepairTimeout && round_count_ > 8) {

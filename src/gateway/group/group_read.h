@@ -9,8 +9,8 @@
 namespace steadydisk {
 
 // Reads the data, the allocation or the changes of a group's blocks, with hedging and unlimited
-// retries. It proceeds in rounds. A round names one committed membership, and only its own replies
-// count.
+// retries. It proceeds in rounds. A round names one committed membership, and only replies to
+// requests with that membership count.
 class GroupRead {
  public:
   struct Options {

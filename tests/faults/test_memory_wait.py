@@ -3,14 +3,13 @@
 import signal
 import time
 
-from known_issues.expectations import STALL_SECONDS, expect_replies, fails_always
+from known_issues.expectations import STALL_SECONDS, expect_replies
 from known_issues.steps import NEW_BLOCK
 from support.cluster import MIB
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 
-@fails_always
 def test_newer_writer_does_not_close_a_connection_that_waits_for_memory(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster

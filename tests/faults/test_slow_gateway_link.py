@@ -6,7 +6,7 @@ import time
 
 import nbd
 
-from known_issues.expectations import expect_true, fails_sometimes
+from known_issues.expectations import expect_true
 from known_issues.network_faults import (
     FROM_MARKED_DAEMON, LIMIT_RATE, NODE_PORTS, create_slow_link, mark_daemons, set_packet_rules)
 from known_issues.steps import create_volumes
@@ -15,7 +15,6 @@ from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 
-@fails_sometimes
 def test_reads_share_a_slow_gateway_link(isolated_cluster: ProcessCluster) -> None:
     cluster = isolated_cluster
     create_slow_link("100mbit")
