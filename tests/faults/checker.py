@@ -16,6 +16,7 @@ from faults.history import (ANY_GATEWAY_PID, CORRUPT, DISCONNECTED, OK, READ_BAC
                             VolumeLayout, load_history)
 
 Address = tuple[int, int]  # (volume, block)
+FenceKey = tuple[int, int, int, int]  # (volume, attachment, gateway_pid, gateway_listen_time)
 MAX_ATOMIC_WRITE_BYTES = 64 * 1024
 
 
@@ -54,12 +55,16 @@ class BlockWrites:
         return self.earliest_ends[bisect.bisect_right(self.starts, write.end)]
 
 
-def find_fence_times(requests: Sequence[Request]) -> dict[tuple[int, int, int], float]:
-    """Maps (volume, attachment, gateway_pid) to the first success of any of its successors."""
-    first_starts: dict[tuple[int, int, int], float] = defaultdict(lambda: math.inf)
+def get_fence_key(request: Request) -> FenceKey:
+    return request.volume, request.attachment, request.gateway_pid, request.gateway_listen_time
+
+
+def find_fence_times(requests: Sequence[Request]) -> dict[FenceKey, float]:
+    """Maps each key to the first success of any of its successors."""
+    first_starts: dict[FenceKey, float] = defaultdict(lambda: math.inf)
     first_successes = first_starts.copy()
     for request in requests:
-        key = (request.volume, request.attachment, request.gateway_pid)
+        key = get_fence_key(request)
         first_starts[key] = min(first_starts[key], request.start)
         if request.outcome == OK:
             first_successes[key] = min(first_successes[key], request.end)
@@ -91,7 +96,7 @@ def index_writes(requests: Sequence[Request],
     for request in requests:
         if request.kind == "write":
             # P7: even an unanswered write cannot take effect once a successor has served I/O.
-            end = fence_times[request.volume, request.attachment, request.gateway_pid]
+            end = fence_times[get_fence_key(request)]
             if request.outcome == OK:
                 end = min(end, request.end)
             if end < request.start:
@@ -188,7 +193,7 @@ def check_fencing(requests: Sequence[Request], events: Sequence[Event]) -> Itera
     for request in requests:
         reattachment = reattachments.get(request.attachment)
         if request.outcome == OK and request.kind == "write":
-            fence_time = fence_times[request.volume, request.attachment, request.gateway_pid]
+            fence_time = fence_times[get_fence_key(request)]
             if request.start > min(fence_time, reattachment.end if reattachment else math.inf):
                 yield f"P7: a replaced attachment acknowledged {request}"
         elif request.outcome not in (OK, DISCONNECTED):

@@ -1,5 +1,6 @@
 """An NBD connection whose waits release the GIL and can be cancelled."""
 
+import os
 import select
 import socket
 import struct
@@ -22,9 +23,13 @@ class Connection:
         self.handle = nbd.NBD()
         self.handle.set_export_name(export)
         try:
+            # Not the start time in /proc, because a reload passes the socket on and then exits.
+            self.gateway_listen_time = os.stat(socket_path).st_mtime_ns
             self.handle.aio_connect_unix(socket_path)
+            if os.stat(socket_path).st_mtime_ns != self.gateway_listen_time:
+                raise RequestError(DISCONNECTED)  # Either of two processes may have accepted.
             self.poll_until(self.handle.aio_is_ready)
-        except nbd.Error as error:
+        except (nbd.Error, FileNotFoundError) as error:
             raise RequestError(DISCONNECTED) from error
         with socket.fromfd(self.handle.aio_get_fd(), socket.AF_UNIX, socket.SOCK_STREAM) as peer:
             credentials = peer.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)

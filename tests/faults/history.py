@@ -39,6 +39,8 @@ class Request(NamedTuple):
     outcome: str
     attachment: int  # Negative at the destination of a migration, which fences nothing yet.
     gateway_pid: int
+    # When that process created its socket, by the wall clock. It distinguishes reuses of the pid.
+    gateway_listen_time: int = 0
 
 
 class SnapshotRead(NamedTuple):

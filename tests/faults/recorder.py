@@ -133,7 +133,7 @@ class Recorder:
                 self.last_write_starts[volume] = start
             self.history.append_event(Request(
                 "read" if kind == "read" else "write", volume, first_block, values, start, end,
-                outcome, attachment, connection.gateway_pid))
+                outcome, attachment, connection.gateway_pid, connection.gateway_listen_time))
             return outcome == OK
         return record_reply
 

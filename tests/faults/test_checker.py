@@ -68,6 +68,14 @@ CASES = {
         "P1/P2", [FIRST, UNANSWERED, make_read(1, 5, 6, gateway_pid=2),
                   make_read(1, 7, 8, gateway_pid=2)],
         make_read(2, 9, 10, gateway_pid=2), make_read(1, 9, 10, gateway_pid=2)),
+    "write_of_killed_gateway_after_the_reuse_of_its_pid": (
+        "P7", [FIRST, make_write(2, 3, 4, gateway_pid=2)],
+        make_write(3, 5, 6), make_write(3, 5, 6)._replace(gateway_listen_time=1)),
+    "late_write_of_killed_gateway_with_the_pid_of_its_successor": (
+        "P1/P2", [FIRST, UNANSWERED, make_read(1, 5, 6)._replace(gateway_listen_time=1),
+                  make_read(1, 7, 8)._replace(gateway_listen_time=1)],
+        make_read(2, 9, 10)._replace(gateway_listen_time=1),
+        make_read(1, 9, 10)._replace(gateway_listen_time=1)),
     "stale_read_at_migration_destination": (
         "P1/P2", [FIRST, make_write(2, 3, 4), make_read(2, 4, 5, attachment=-1),
                   make_write(3, 6, 7)],

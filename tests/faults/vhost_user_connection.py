@@ -40,6 +40,7 @@ class VhostUserConnection:
     """Has the interface of Connection.submit_request()."""
 
     gateway_pid = ANY_GATEWAY_PID
+    gateway_listen_time = 0
 
     def __init__(self, socket_path: str, is_cancelled: Callable[[], bool]) -> None:
         self.socket_path = socket_path
