@@ -2,6 +2,7 @@
 #include "catalog/catalog_keys.h"
 #include "catalog/leader_election.h"
 #include "manager/manager_fixture.h"
+#include "simio/expected_failure.h"
 #include "simio/simulated_network.h"
 
 namespace steadydisk {
@@ -142,6 +143,27 @@ TEST_F(StandbyTest, LeaderResignsOnlyIfMoreDaemonsReachTheStandby) {
   ASSERT_TRUE(world_.run_until([&] { return standby_->is_leader(); }, 12s));
   EXPECT_FALSE(world_.run_until([&] { return !standby_->is_leader(); }, 60s));
   EXPECT_TRUE(wait_for_health("ok"));
+}
+
+// The leader runs often enough for its renewals, and the standby is idle.
+TEST_F(StandbyTest, LeaderThatIsStarvedOfCpuDelaysNoSnapshot) {
+  const auto run_time_slice = [&] {
+    manager_process_.set_paused(true);
+    world_.run_for(200ms);
+    manager_process_.set_paused(false);
+    world_.run_for(1ms);
+  };
+  for (int count = 0; count < 300; ++count) {
+    run_time_slice();
+  }
+  start_request("create_snapshots { snapshot: 's' }");
+  int slice_count = 0;
+  for (; !reply_; ++slice_count) {
+    ASSERT_LT(slice_count, 300);
+    run_time_slice();
+  }
+  ASSERT_EQ(reply_->snapshots_size(), 1);
+  run_expected_failure([&] { EXPECT_EQ(slice_count, 1); });
 }
 
 TEST_F(StandbyTest, DeposedLeaderAnswersNoRequest) {

@@ -5,9 +5,11 @@ import time
 
 from e2e.test_name_resolution import SERVER_FAILURE
 from faults.test_leader_changes import start_cluster_with_node_names
-from known_issues.expectations import expect_success, expect_true, fails_always, fails_sometimes
-from known_issues.steps import create_disk, run_with_timeout, start_program
-from support.cluster import BINARY, MIB
+from known_issues.expectations import (
+    expect_success, expect_true, fails_always, fails_sometimes, poll_until)
+from known_issues.steps import (
+    OLD_BLOCK, create_disk, restart_daemon, run_with_timeout, start_program)
+from support.cluster import BINARY, MIB, RELEASE_0_3_BINARY
 from support.process_cluster import ProcessCluster
 
 
@@ -37,3 +39,24 @@ def test_snapshot_succeeds_after_a_manager_restart_without_dns(
     cluster.get_status()
 
     expect_success(run_with_timeout(cluster, "snapshot", "create", "disk@after"))
+
+
+@fails_always
+def test_status_does_not_count_an_idle_released_node_whose_writes_hang(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.binaries = {name: RELEASE_0_3_BINARY for name in ("manager-0", "node-0")}
+    cluster.start_cluster(nodes=0)
+    restart_daemon(cluster, "manager-0")
+    for index in range(3):
+        cluster.add_node(has_fault_device=index == 0)
+    cluster.wait_until_joined()
+    create_disk(cluster, MIB, OLD_BLOCK)
+    cluster.wait_until_healthy()
+    time.sleep(3)  # The group finishes its writes.
+    device = cluster.devices["node-0"]
+    for operation in ("write", "flush"):
+        device.add_rule("hang", operation, device.all_blocks)
+
+    expect_true(poll_until(lambda: cluster.get_status()["degraded_group_count"]),
+                "no group is degraded")

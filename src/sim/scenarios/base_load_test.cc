@@ -4,6 +4,7 @@
 #include "base/rare_path.h"
 #include "sim/scenarios/cluster_fixture.h"
 #include "sim/scenarios/gray_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -160,6 +161,22 @@ TEST_P(BaseBacklogTest, QuietVolumeDrainsItsBacklogUnderOverload) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Traffic, BaseBacklogTest, testing::Values(ExcessTraffic{8 << 10, 256}));
+
+using LateBaseLoadTest = BaseLoadTest;
+
+TEST_P(LateBaseLoadTest, QuietVolumeThatStartsUnderOverloadGetsItsRate) {
+  ASSERT_NO_FATAL_FAILURE(attach_volumes());
+  for (const auto& node : cluster.get_nodes()) {
+    node->get_disk().get_options().time_per_byte = 16ns;  // An equal share is then below kBaseIops.
+  }
+  start_excess_load();
+  world.run_for(500ms);
+  run_base_load(2s);
+  const Measurement measurement = run_base_load(500ms);
+  run_expected_failure([&] { EXPECT_GT(measurement.base_count, kBaseIops * 9 / 10); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Traffic, LateBaseLoadTest, testing::Values(ExcessTraffic{8 << 10, 256}));
 
 // As on a host that is short of CPU time, the delay does not depend on what the gateway sends.
 class DelayedGatewayTest : public GrayFixture {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "group/layout.h"
 #include "sim/cluster/copy_tracker.h"
 #include "sim/scenarios/cluster_fixture.h"
 #include "sim/scenarios/commit_trigger.h"
@@ -289,6 +290,34 @@ TEST_F(UnreplacedHungDeviceTest, ControlEntriesDoNotFillItsMetadata) {
     ASSERT_TRUE(execute_request("detach_volumes { names: 'wide' }"));
   }
   world.run_for(1s);
+  run_expected_failure([&] { EXPECT_FALSE(is_full()); });
+  EXPECT_TRUE(write_chunk(0, 2));
+  node.get_disk().set_hanging(false);
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+}
+
+// Other nodes can take the copies of a hung device.
+class ReplaceableHungDeviceTest : public ClusterFixture {
+ protected:
+  ReplaceableHungDeviceTest() : ClusterFixture(6, 8 << 20) {}
+};
+
+TEST_F(ReplaceableHungDeviceTest, ControlEntriesDoNotFillNearlyFullMetadata) {
+  uint64_t group_count = 1024;
+  while (!execute_request(fmt::format("create_volumes {{ names: 'wide' size_bytes: {} }}",
+                                      group_count * kBlocksPerGroup * kBlockSize))) {
+    group_count -= 16;
+  }
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  NodeHost& node = *cluster.get_nodes()[0];
+  node.get_disk().set_hanging(true);
+  const auto is_full = [&] {
+    return node.get_store()->get_space_level() != SpaceLevel::kAvailable;
+  };
+  for (int count = 0; count < 5 && !is_full(); ++count) {
+    ASSERT_TRUE(execute_request("attach_volumes { names: 'wide' gateway: 'gateway0' }"));
+    ASSERT_TRUE(execute_request("detach_volumes { names: 'wide' }"));
+  }
   run_expected_failure([&] { EXPECT_FALSE(is_full()); });
   EXPECT_TRUE(write_chunk(0, 2));
   node.get_disk().set_hanging(false);

@@ -3,6 +3,7 @@
 #include "base/rare_path.h"
 #include "sim/scenarios/cluster_fixture.h"
 #include "sim/workload/request_delayer.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -135,6 +136,21 @@ TEST_F(UpgradeScenarioTest, PowerLossJustAfterTheRiseRefusesNoPlainName) {
   const auto reply = execute_request("attach_volumes { names: 'new' gateway: 'gateway1' }");
   ASSERT_TRUE(reply);
   EXPECT_FALSE(reply->exports(0).is_plain_name_refused());
+}
+
+TEST_F(UpgradeScenarioTest, GatewayThatIsPausedThroughTheRiseRefusesNoPlainName) {
+  world.run_for(10s);
+  get_gateway(1).get_process().set_paused(true);
+  ASSERT_TRUE(execute_request("finalize_upgrade { forget_clients: true }"));
+  for (Host* host : cluster.get_hosts()) {
+    host->crash(CrashKind::kPowerLoss);
+  }
+  std::ranges::for_each(cluster.get_hosts(), &Host::start);
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  ASSERT_TRUE(execute_request("create_volumes { names: 'new' size_bytes: 4194304 }"));
+  const auto reply = execute_request("attach_volumes { names: 'new' gateway: 'gateway1' }");
+  ASSERT_TRUE(reply);
+  run_expected_failure([&] { EXPECT_FALSE(reply->exports(0).is_plain_name_refused()); });
 }
 
 TEST_F(UpgradeScenarioTest, NodeWithoutAManagerLearnsTheVersionFromItsPeers) {
