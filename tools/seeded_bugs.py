@@ -5,6 +5,7 @@ import argparse
 import contextlib
 import os
 import re
+import shlex
 import shutil
 import subprocess
 import sys
@@ -58,6 +59,29 @@ def build_program(tree: Path, target: str, job_count: int) -> Path:
     return tree / "build/release" / target
 
 
+def get_build_command(build_directory: Path, target: str) -> list[str]:
+    """Returns the shell words of the command that produces `target`."""
+    return shlex.split(subprocess.check_output(
+        ["ninja", "-t", "commands", "-s", target], cwd=build_directory, text=True))
+
+
+def relink_simulator(build_directory: Path, edit: Edit, output_directory: Path) -> Path:
+    """Compiles only the edited file, which takes precedence over its library's object."""
+    original_path = REPOSITORY / "src" / edit.path
+    source_path, object_path, program = (
+        output_directory / name for name in (original_path.name, "edited.o", SIMULATOR_TARGET))
+    source_path.write_text(apply_edit(original_path.read_text(), edit))
+    command = get_build_command(build_directory, f"{original_path}^")
+    run_command(*command[:command.index("-MD")], "-c", source_path, "-o", object_path,
+                directory=build_directory)
+    command = [word for word in get_build_command(build_directory, SIMULATOR_TARGET)
+               if word not in (":", "&&")]
+    index = command.index("-o")
+    run_command(*command[:index], object_path, "-o", program, *command[index + 2:],
+                directory=build_directory)
+    return program
+
+
 def is_caught_by_unit_test(tree: Path, edits: list[Edit], test: UnitTest, job_count: int) -> bool:
     """Exits if `test` also fails without the bug."""
     test_filter = f"--gtest_filter={test.name}"
@@ -103,9 +127,14 @@ def parse_arguments() -> argparse.Namespace:
                         help="the last seed to run for each bug (default: %(default)s)")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)),
                         help="the number of parallel processes (default: %(default)s)")
+    parser.add_argument("--relink", type=Path, metavar="BUILD_DIRECTORY",
+                        help="reuse this up-to-date build, for bugs with one edit of a .cc file")
     arguments = parser.parse_args()
     if unknown_names := [name for name in arguments.bugs if name not in SEEDED_BUGS]:
         parser.error(f"unknown bugs: {', '.join(unknown_names)}")
+    for name in (arguments.bugs or SEEDED_BUGS) if arguments.relink else ():
+        if name in UNIT_TESTS or [Path(edit.path).suffix for edit in SEEDED_BUGS[name]] != [".cc"]:
+            parser.error(f"--relink needs a simulator's bug with one edit of a .cc file: {name}")
     if min(arguments.max_seed, arguments.jobs) < 1:
         parser.error(f"--max-seed={arguments.max_seed} and --jobs={arguments.jobs} must be >= 1")
     return arguments
@@ -118,19 +147,26 @@ def main() -> int:
     (REPOSITORY / "build").mkdir(exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="seeded-bugs-", dir=REPOSITORY / "build") as directory:
         tree = Path(directory)
-        run_command("cp", "--recursive", *BUILD_INPUTS, tree, directory=REPOSITORY)
-        run_command("cmake", "--preset", "release", directory=tree)
-        original_simulator = tree / "original_simulator"
-        shutil.copy(build_program(tree, SIMULATOR_TARGET, arguments.jobs), original_simulator)
+        if arguments.relink:
+            original_simulator = arguments.relink.resolve() / SIMULATOR_TARGET
+        else:
+            run_command("cp", "--recursive", *BUILD_INPUTS, tree, directory=REPOSITORY)
+            run_command("cmake", "--preset", "release", directory=tree)
+            original_simulator = tree / "original_simulator"
+            shutil.copy(build_program(tree, SIMULATOR_TARGET, arguments.jobs), original_simulator)
         for name in names:
             if test := UNIT_TESTS.get(name):
                 is_caught = is_caught_by_unit_test(tree, SEEDED_BUGS[name], test, arguments.jobs)
                 caught_count += is_caught
                 print(f"{name}: {'' if is_caught else 'SURVIVED '}test={test.name}", flush=True)
                 continue
-            with insert_bug(tree, SEEDED_BUGS[name]):
-                failure = find_first_failure(build_program(tree, SIMULATOR_TARGET, arguments.jobs),
-                                             original_simulator, arguments.max_seed, arguments.jobs)
+            if arguments.relink:
+                simulator = relink_simulator(arguments.relink, SEEDED_BUGS[name][0], tree)
+            else:
+                with insert_bug(tree, SEEDED_BUGS[name]):
+                    simulator = build_program(tree, SIMULATOR_TARGET, arguments.jobs)
+            failure = find_first_failure(simulator, original_simulator, arguments.max_seed,
+                                         arguments.jobs)
             if failure is None:
                 print(f"{name}: SURVIVED max_seed={arguments.max_seed}", flush=True)
             else:
