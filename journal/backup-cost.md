@@ -51,7 +51,7 @@ above the noise, and was not kept. Kept connections and no polling were not meas
 
 In `backup-fleet --scale 0.15` on 15 nodes of a saturated machine, those two took the full backup from 50 and 52 s to 4.5 s. The worker's CPU time fell from 146 and 132 s to 5.4 s.
 
-That scenario could not have finished: on 100 nodes, 2,880 replicas left no metadata for a second snapshot, and a store's metadata area has one size from 128 to 768 MiB. It now has 200 nodes.
+That scenario could not have finished: on 100 nodes, 2,880 replicas left no metadata for a second snapshot, and a store's metadata area has one size from 128 to 768 MiB. It now has the 400 nodes of `fleet`.
 At `--scale 0.15`, with 60 nodes and 4 stolen cores, 1,800 volumes took:
 
 | Jobs | Seconds | MB |
@@ -60,6 +60,8 @@ At `--scale 0.15`, with 60 nodes and 4 stolen cores, 1,800 volumes took:
 | Backup without changes | 7.8 | 0 |
 | Nightly backup, under load | 15.2 | 67 |
 | Pruning two backups of each | 3.4 | 1.5 deleted |
+
+The scenario had 200 nodes in release 0.3.0, presumably because 400 fail during their TLS handshakes. That is a known issue of the product, and no reason for a smaller workload.
 
 The bytes follow the changes. The time of volumes this small does not: each job costs 2 to 4 ms, whatever it transfers.
 

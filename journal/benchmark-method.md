@@ -98,7 +98,7 @@ Latency targets refer to write p99 unless they say otherwise.
 | `export` | The idle phase of `storm`, then again while four clients make full exports of one disk after another. | Read and write p99 ≤ 3× idle (P5). |
 | `backup` | The load of `storm` for five minutes, while a schedule backs every disk up to tmpfs each 60 s. A tenth of them are backed up each 20 s, and have standbys on three more nodes. A node stops at the fourth run. Restores of a sample are verified. | Write p99 ≤ 1.25× idle. The first, full backup takes ≤ 120 s. No recovery point is older than 60 s. |
 | `backup-speed` | One idle disk of 4 GiB is exported, backed up, imported and restored. | Backup and restore are at least as fast as export and import. |
-| `backup-fleet` | The disks and load of `fleet` on 100 nodes, with one worker. A full, an unchanged and an incremental backup of all, a prune and a verification. | Write p99 ≤ 1.25× idle. |
+| `backup-fleet` | The disks and load of `fleet` on its 400 nodes, with one worker. A full, an unchanged and an incremental backup of all, a prune and a verification. | Write p99 ≤ 1.25× idle. |
 | `restart` | The idle phase of `storm`, then each node in turn enters maintenance, stops for 2 s, catches up and resumes. Below scale 0.25, fewer nodes restart. | Write p99 ≤ 3× idle (P5). |
 | `reload` | The idle phase of `storm`, then another in which each gateway is reloaded. | ≤ 1 late write per million, and none that overlaps a reload. |
 | `large` | The events of `storm` on 6 `nvme` nodes of 16 GiB, with one written 12 GiB disk at 9,000 IOPS and two empty 64 TiB volumes on its gateway. The first target to receive 80% of its groups pauses for 300 ms. It runs at a round trip of 2 ms, whose figures start with `rtt2ms_`, and then of 0. | Each group fills at ≥ 100 MB/s, the pause included, and no partial copy is discarded. Rebuild p99 ≤ 1.25× idle. At a round trip of 0, no write of the first second takes over 10 ms. |

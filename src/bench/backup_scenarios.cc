@@ -199,8 +199,8 @@ void run_backup_fleet(Report& report, const BenchOptions& options) {
                                     .sparse_extent_count = 8,
                                     .iops = 20'000},
                                    options);
-  shape.node_count = std::max(6U, scale_count(200, options));
-  shape.capacity_bytes = 256 * kMiB;
+  shape.node_count = std::max(6U, scale_count(400, options));
+  shape.capacity_bytes = 128 * kMiB;
   ClusterRun run(report, options, shape);
   BackupRepository repository(run);
   const auto report_batch = [&](const std::string& name, const BatchSummary& batch,
