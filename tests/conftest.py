@@ -4,6 +4,7 @@ import contextlib
 import os
 import resource
 import shutil
+from pathlib import Path
 from typing import Iterator
 
 import pytest
@@ -22,6 +23,20 @@ def pytest_runtest_makereport():
     if os.environ.get("CI") and report.skipped and not hasattr(report, "wasxfail"):
         report.outcome = "failed"
         report.longrepr = f"no test may be skipped in CI: {report.longrepr}"
+
+
+@pytest.fixture(autouse=True)
+def remove_test_directory(tmp_path: Path) -> Iterator[None]:
+    """pytest itself keeps every directory for three runs, which can fill the disk."""
+    yield
+    shutil.rmtree(tmp_path, ignore_errors=True)
+
+
+@pytest.fixture(autouse=True, scope="module")
+def remove_module_directories(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    yield
+    for path in tmp_path_factory.getbasetemp().iterdir():
+        shutil.rmtree(path, ignore_errors=True)
 
 
 @contextlib.contextmanager

@@ -10,7 +10,7 @@ from support.guest import Guest, import_disk
 from support.guest_image import build_guest_image
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def image(tmp_path_factory):
     return build_guest_image(tmp_path_factory.mktemp("guest"))
 

@@ -44,7 +44,7 @@ def assert_survives_power_loss(hypervisor: Hypervisor, guest: LibvirtGuest) -> N
     assert guest.verify_database() >= commit_count
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def image(tmp_path_factory: pytest.TempPathFactory) -> GuestImage:
     return build_guest_image(tmp_path_factory.mktemp("guest"))
 

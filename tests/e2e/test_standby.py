@@ -20,6 +20,9 @@ from support.tls import TlsCluster
 BLOCK = 4096
 OFFSITE = ("--repository", "offsite")
 
+# The stores of two sites take 4 GiB, in each worker that runs one of these tests.
+pytestmark = pytest.mark.xdist_group("standby")
+
 
 class Sites:
     """The clusters `a` and `b`, which share the repository "offsite"."""

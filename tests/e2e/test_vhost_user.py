@@ -34,7 +34,7 @@ BUFFERS_PER_THREAD = 256  # As in disk_verifier.cc.
 StartGuest = Callable[..., Guest]
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def image(tmp_path_factory: pytest.TempPathFactory) -> GuestImage:
     staging = tmp_path_factory.mktemp("staging")
     initramfs = tmp_path_factory.mktemp("guest") / "initramfs"
