@@ -16,3 +16,11 @@ Cancelling the move was rejected by reasoning: the retired target would be the n
 ## Cost
 
 If the original's node really is dead, a target that fails its probes without being faulty gets its vote up to 10 s later. A working target needs one round of probes.
+
+## The same state after a cancelled replacement
+
+Simulator seed 320002083 (with `encryption`, built by GCC) reached it another way. The reinstated original became late too, and got a substitute. The first voter then returned, which
+cancelled that replacement. That path did not redirect the move, so the target named a voter as its original, and was not verified. The decision checker was right.
+
+Both reinstatements now call `redirect_move`. It names the member that still has the vote, which is the substitute's predecessor if the substitute has not joined.
+`MoveBesideSubstituteTest` fails without it. The seed passes with this change alone on its commit.

@@ -173,19 +173,13 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
             std::ranges::count(list_predecessors(group, index), &retired) > 0;
         proto::GroupRecord record = swap_voter(
             group, index, retired, is_predecessor ? retired.replaced_member_id() : returnable_id);
-        // If that was the original of a move, the move's target now makes up for the failure.
         // A former substitute of the voter records the node's present start_count.
         for (proto::MemberRecord& other : *record.mutable_voters()) {
-          if (other.moved_member_id() == retired.id() ||
-              other.failed_member_id() == group.voters(index).id()) {
+          if (other.failed_member_id() == group.voters(index).id()) {
             other = mark_successor(group.voters(index), other);
           }
-          // The target still needs its verification, because the absent voter may be running.
-          if (other.moved_member_id() == retired.id() &&
-              !assess_member(state_, entry, other).is_voting()) {
-            other.set_moved_member_id(group.voters(index).id());
-          }
         }
+        redirect_move(entry, index, retired.id(), record);
         return record;
       }
     }
@@ -218,7 +212,10 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
            voter.report == nullptr ||
            entry.find_report(*predecessor)->used_bytes > voter.report->used_bytes)) {
         count_rare_path<"manager.replacement_cancelled">();
-        return swap_voter(group, index, *predecessor, predecessor->replaced_member_id());
+        proto::GroupRecord record =
+            swap_voter(group, index, *predecessor, predecessor->replaced_member_id());
+        redirect_move(entry, index, predecessor->id(), record);
+        return record;
       }
     }
   }
@@ -227,6 +224,27 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
   }
   return count_colocated_voters(state_, group) > 0 ? plan_host_separation(entry, health)
                                                    : plan_move_resumption(entry, health);
+}
+
+void MembershipPlanner::redirect_move(const GroupEntry& entry, int voter_index,
+                                      MemberId original_id, proto::GroupRecord& record) const {
+  const proto::MemberRecord* displaced = &entry.record.voters(voter_index);
+  // If that is a substitute which has not joined yet, a predecessor still has its vote.
+  const std::vector<const proto::MemberRecord*> outgoing_voters = list_outgoing_voters(entry);
+  for (const proto::MemberRecord* predecessor : list_predecessors(entry.record, voter_index)) {
+    if (predecessor->id() != original_id && std::ranges::count(outgoing_voters, predecessor) > 0) {
+      displaced = predecessor;
+    }
+  }
+  for (proto::MemberRecord& target : *record.mutable_voters()) {
+    if (target.moved_member_id() == original_id) {
+      target = mark_successor(*displaced, target);
+      // The target still needs its verification, because the displaced voter may be running.
+      if (!assess_member(state_, entry, target).is_voting()) {
+        target.set_moved_member_id(displaced->id());
+      }
+    }
+  }
 }
 
 // A vacancy's node can return without the member, if it failed before creating it. That member

@@ -58,6 +58,10 @@ class MembershipPlanner {
   Placement& get_placement() { return placement_; }
 
  private:
+  // Call when `record` has reinstated `original_id` at `voter_index` of `entry`. If that member was
+  // the original of a move, the move's target now makes up for the voter that it has displaced.
+  void redirect_move(const GroupEntry& entry, int voter_index, MemberId original_id,
+                     proto::GroupRecord& record) const;
   // Zero if no node can take the position of the voter at `voter_index`.
   NodeId choose_successor_node(const proto::GroupRecord& group, const GroupHealth& health,
                                int voter_index);

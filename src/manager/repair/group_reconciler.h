@@ -45,8 +45,8 @@ class GroupReconciler {
   MemberId time_impairment(GroupEntry& group, MemberId member_id);
   // Returns a voter that could fill its gaps now, but whose node receives no data, or zero.
   MemberId find_stalled_fill(const GroupEntry& group, const GroupHealth& health) const;
-  // Gives a move's position back to its working original, if the target has failed or is overdue.
   bool may_need_impaired_voter(const GroupEntry& group);
+  // Gives a move's position back to its working original, if the target has failed or is overdue.
   // Returns false while a target that is about to take a vote has not shown that it works.
   bool verify_move_targets(GroupEntry& group, GroupHealth& health);
   // True if the voter exists, its primary reaches it, and it reaches the other working voters.

@@ -4,6 +4,7 @@
 #include "sim/cluster/copy_tracker.h"
 #include "sim/scenarios/cluster_fixture.h"
 #include "sim/scenarios/commit_trigger.h"
+#include "simio/expected_failure.h"
 
 // Which copies `status`, `node ok-to-stop` and `node remove --force` count.
 namespace steadydisk::sim {
@@ -269,6 +270,35 @@ TEST_P(MoveBesideLateVoterTest, UnreachableTargetTakesNoVote) {
 
 // Its node is late, then down, and then the verification of the target has timed out.
 INSTANTIATE_TEST_SUITE_P(Durations, MoveBesideLateVoterTest, testing::Values(400ms, 2s, 15s));
+
+class MoveBesideSubstituteTest : public CopyCountTest {
+ protected:
+  MoveBesideSubstituteTest() : CopyCountTest(5) {}
+};
+
+// The original of the move stands in for voters[1], and has a substitute when that voter returns.
+TEST_F(MoveBesideSubstituteTest, UnreachableTargetTakesNoVote) {
+  world.run_for(30s);
+  const std::vector<NodeHost*> voters = list_voters();
+  SimulatedNetwork& network = world.get_network();
+  for (const auto& node : cluster.get_nodes()) {
+    network.set_ports_blocked(node->get_name(), std::ranges::count(voters, node.get()) == 0);
+  }
+  ASSERT_TRUE(
+      execute_request("change_nodes { names: '" + voters[2]->get_name() + "' action: DRAIN }"));
+  world.run_for(500ms);
+  ASSERT_EQ(get_status().moving_group_count(), 1);
+  for (const size_t index : {1, 2}) {
+    network.set_link_blocked(voters[index]->get_name(), "manager0", true);
+    world.run_for(400ms);
+  }
+  network.set_link_blocked(voters[1]->get_name(), "manager0", false);
+  world.run_for(500ms);
+  cluster.get_managers()[0]->crash(CrashKind::kPowerLoss);
+  voters[1]->crash(CrashKind::kPowerLoss);
+  start_write(1, 2);
+  EXPECT_TRUE(wait_for_requests(3s));
+}
 
 // Three nodes, so no other can take the copies of a hung device.
 class UnreplacedHungDeviceTest : public ClusterFixture {
