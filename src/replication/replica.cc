@@ -413,6 +413,21 @@ void Replica::handle_message(ChannelId channel, const LogPositionQuery& query) {
   context_.node.transport.send_reply(channel, reply);
 }
 
+void Replica::handle_message(ChannelId channel, const LogPositionReply& candidate_state) {
+  const MemberId candidate_id = candidate_state.header.sender.id;
+  if (!contains_member(context_.list_other_voters(), candidate_id)) {
+    return;
+  }
+  if (primary_ && candidate_state.last_position.index < context_.log.get_base_index()) {
+    // The candidate cannot answer on a connection that it has dialed, so no stream counts this.
+    context_.node.transport.send_reply(
+        channel, InstallRequest{context_.make_header(candidate_id), context_.get_promised_term(),
+                                /*stream_id=*/0, context_.log.get_applied_state()});
+  } else {
+    offer_log_tail(context_, channel, candidate_state);
+  }
+}
+
 void Replica::handle_message(ChannelId channel, const PreVoteRequest& request) {
   record_contact(request.header.sender);
   context_.node.transport.send_reply(

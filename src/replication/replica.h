@@ -100,6 +100,7 @@ class Replica {
   void handle_message(ChannelId channel, const HeldIndexQuery& query);
   void handle_message(ChannelId channel, const HeldIndexReply& reply);
   void handle_message(ChannelId channel, const LogPositionQuery& query);
+  void handle_message(ChannelId channel, const LogPositionReply& candidate_state);
   void handle_message(ChannelId channel, const PreVoteRequest& request);
   void handle_message(ChannelId channel, const PreVoteReply& reply);
   void handle_message(ChannelId channel, const VoteRequest& request);

@@ -82,7 +82,7 @@ struct SealReply {
 };
 
 // From a sealed spare to a voter whose log ends below `last_position`, the spare's. `entry` has no
-// data if it is unreadable.
+// data if it is unreadable. A voter also answers a candidate's LogPositionReply with it.
 struct SpareOffer {
   PeerHeader header;
   LogPosition last_position;
@@ -100,6 +100,7 @@ struct LogPositionQuery {
   STEADYDISK_FIELDS(header)
 };
 
+// A candidate also sends it unasked, to a voter with a better log. Release 0.3.0 ignores that.
 struct LogPositionReply {
   PeerHeader header;
   LogPosition last_position;

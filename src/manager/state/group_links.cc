@@ -81,6 +81,32 @@ bool may_vote(const ClusterState& state, const GroupEntry& group,
          (report != nullptr ? report->is_verified : runs_without_manager(node));
 }
 
+bool has_answered(const ProcessPresence& observer, NodeId node_id) {
+  return observer.links && !std::ranges::binary_search(observer.links->silent_node_ids(), node_id);
+}
+
+// A serving group needs only its primary's connection to one backup, and the gateway's to both. The
+// link faults of those nodes rest on other links, whose observers can all be across a partition.
+bool has_connected_primary(const ClusterState& state, const GroupEntry& group) {
+  const GatewayState* gateway = find_connected_gateway(state, *group.volume);
+  const GroupHealth health = assess_group(state, group);
+  if (gateway == nullptr || !health.has_primary()) {
+    return false;
+  }
+  const auto is_usable = [&](const MemberHealth& voter) {
+    return voter.may_acknowledge() && is_committed_voter(group, *voter.report) &&
+           has_answered(gateway->presence, voter.report->member.node_id);
+  };
+  const MemberHealth& primary = health.voters[health.primary_index];
+  const NodeState& primary_node = state.get_node(primary.report->member.node_id);
+  return is_usable(primary) && std::ranges::any_of(health.voters, [&](const MemberHealth& backup) {
+           return &backup != &primary && is_usable(backup) &&
+                  has_answered(primary_node.presence, backup.report->member.node_id) &&
+                  std::ranges::count(primary.report->lagging_member_ids,
+                                     backup.report->member.id) == 0;
+         });
+}
+
 }  // namespace
 
 const GatewayState* find_connected_gateway(const ClusterState& state, const VolumeState& volume) {
@@ -105,6 +131,11 @@ bool has_connected_quorum(const ClusterState& state, const GroupEntry& group,
     usable_nodes.push_back(&node);
   }
   return false;
+}
+
+bool has_serving_links(const ClusterState& state, const GroupEntry& group,
+                       const GatewayState* gateway) {
+  return has_connected_quorum(state, group, gateway) || has_connected_primary(state, group);
 }
 
 bool has_reachable_complete_copy(const ClusterState& state, const GroupEntry& group) {

@@ -18,6 +18,10 @@ const GatewayState* find_connected_gateway(const ClusterState& state, const Volu
 bool has_connected_quorum(
     const ClusterState& state, const GroupEntry& group, const GatewayState* gateway,
     absl::FunctionRef<bool(int)> is_included = [](int) { return true; });
+// Also true if the primary reaches a current backup, and the volume's gateway reaches both. Such a
+// group may not survive a takeover, so only `status` uses this.
+bool has_serving_links(const ClusterState& state, const GroupEntry& group,
+                       const GatewayState* gateway);
 
 // True if a member without gaps is up, may be about to report, or answers a member that is up.
 bool has_reachable_complete_copy(const ClusterState& state, const GroupEntry& group);

@@ -201,7 +201,7 @@ void AvailabilityAssessment::add_unopened_volumes(const GatewayState& gateway) {
 
 void AvailabilityAssessment::add_group_if_partitioned(const GroupEntry& group) {
   const GatewayState* gateway = find_gateway(*group.volume);
-  if (gateway != nullptr && group.is_ready() && !has_connected_quorum(state_, group, gateway)) {
+  if (gateway != nullptr && group.is_ready() && !has_serving_links(state_, group, gateway)) {
     add_volume(*group.volume, unavailability::kNetworkPartition,
                [&] { return describe_broken_links(state_, group, gateway); });
   }

@@ -131,7 +131,7 @@ class StatusService::StatusBuilder {
           });
       if ((health.may_have_quorum() ? !describe_group_stall(state_, group, context_.get_time())
                                     : has_connected_quorum(state_, group, nullptr)) &&
-          (!has_faulty_voter || has_connected_quorum(state_, group, nullptr)) &&
+          (!has_faulty_voter || has_serving_links(state_, group, nullptr)) &&
           !lacks_complete_copy(state_, group, context_.get_time())) {
         ++(has_faulty_voter || std::ranges::any_of(health.voters, &MemberHealth::is_gone)
                ? unreplaced_count_

@@ -12,6 +12,8 @@ constexpr Duration kPreVoteTimeout = 100ms;
 constexpr Duration kVoteTimeout = 400ms;
 constexpr Duration kMaxAnswerDelay = 2s;
 constexpr Duration kRefusalGracePeriod = 1ms;
+// A voter with a better log usually leads the group long before this.
+constexpr Duration kTailRequestInterval = 1s;
 constexpr size_t kMaxHeldRequestCount = 1024;
 
 bool is_granted(const std::map<MemberId, bool>& answers, MemberId member_id) {
@@ -22,7 +24,9 @@ bool is_granted(const std::map<MemberId, bool>& answers, MemberId member_id) {
 }  // namespace
 
 Candidate::Candidate(MemberContext& context)
-    : context_(context), timeout_timer_(context.node.runtime.loop) {}
+    : context_(context),
+      timeout_timer_(context.node.runtime.loop),
+      next_tail_request_time_(context.node.get_time() + kTailRequestInterval) {}
 
 void Candidate::start_attempt(Term replaced_term, LogPosition watermark, LogPosition vote_floor) {
   start_time_ = context_.node.get_time();
@@ -87,6 +91,9 @@ std::optional<Term> Candidate::handle_pre_vote_reply(const PreVoteReply& reply) 
     return replaced_term_ + 1;
   }
 
+  if (reply.can_vote && reply.last_position > last_position) {
+    request_log_tail(voter);
+  }
   // A live primary's log is usually ahead, but it is the member that the client cannot use.
   if (reply.can_vote && !reply.is_primary && reply.last_position > last_position) {
     count_rare_path<"replication.takeover_redirected">();
@@ -97,6 +104,19 @@ std::optional<Term> Candidate::handle_pre_vote_reply(const PreVoteReply& reply) 
     release_requests_soon();
   }
   return std::nullopt;
+}
+
+// No primary has reached this member since its first attempt, so `voter` may be unable to.
+void Candidate::request_log_tail(const Member& voter) {
+  const NodeContext& node = context_.node;
+  if (node.get_time() >= next_tail_request_time_ && !context_.get_metadata().restart &&
+      !node.is_store_backlogged() && node.store.get_space_level() == SpaceLevel::kAvailable &&
+      node.runtime.versions.get_cluster_version() > kPreviousVersion) {
+    next_tail_request_time_ = node.get_time() + kTailRequestInterval;
+    node.transport.send_to_peer(
+        voter.node_id, LogPositionReply{.header = context_.make_header(voter.id),
+                                        .last_position = context_.log.get_last_position()});
+  }
 }
 
 void Candidate::request_votes(Term term) {

@@ -42,6 +42,7 @@ class Candidate {
   void end_attempt(Member hint, Term term = 0);
 
  private:
+  void request_log_tail(const Member& voter);
   void send_vote_requests(bool is_confirmation);
   bool has_quorum(const std::map<MemberId, bool>& answers, bool has_own_vote) const;
   void start_timeout(Duration timeout);
@@ -53,6 +54,7 @@ class Candidate {
   MemberContext& context_;
   std::vector<HeldRequest> held_requests_;
   Timer timeout_timer_;
+  Instant next_tail_request_time_;
   Instant start_time_;
   Member replaced_primary_;
   Member best_hint_;

@@ -164,7 +164,8 @@ TEST_F(PartitionedObserverTest, VolumeThatServesIsNotUnavailable) {
   world.run_for(5s);
   ASSERT_TRUE(write_all_chunks(2));
   world.run_for(1s);
-  run_expected_failure([&] { EXPECT_EQ(get_status().unavailable_volume_count(), 0); });
+  EXPECT_EQ(get_status().unavailable_volume_count(), 0);
+  EXPECT_EQ(get_status().health(), "degraded");
 }
 
 TEST_F(CopyEvidenceTest, CloneLeavesANodeThatCannotFetchFromItsOrigin) {
@@ -212,6 +213,37 @@ TEST_F(ThreeNodeEvidenceTest, ReturnedNodeWithABlockedPortIsNoCopy) {
     world.run_for(250ms);
     ASSERT_EQ(get_status().single_copy_group_count(), 1) << count;
   }
+}
+
+// It appends the write, which gives it the better log, and can neither send that nor campaign.
+TEST_F(ThreeNodeEvidenceTest, GroupServesIfItsPrimaryCannotConnectAndABackupDies) {
+  set_connections_blocked(*voters[0], true);
+  voters[1]->crash(CrashKind::kKill);
+  start_write(0, 2);
+  ASSERT_TRUE(wait_for_requests(10s));
+  world.run_for(10s);
+  EXPECT_TRUE(verify_volume());
+  EXPECT_EQ(get_status().health(), "degraded");
+}
+
+TEST_F(ThreeNodeEvidenceTest, GroupServesIfItsPrimaryCannotConnectToALaggingBackup) {
+  world.get_network().set_connections_blocked(voters[0]->get_name(), voters[2]->get_name(), true);
+  ASSERT_TRUE(write_chunk(0, 2));
+  world.run_for(2s);
+  voters[1]->crash(CrashKind::kKill);
+  start_write(1, 2);
+  ASSERT_TRUE(wait_for_requests(10s));
+  EXPECT_TRUE(verify_volume());
+}
+
+TEST_F(ThreeNodeEvidenceTest, GroupServesIfItsCurrentBackupCannotConnectToALaggingOne) {
+  set_connections_blocked(*voters[1], true);
+  world.get_network().set_partitioned(voters[0]->get_name(), voters[2]->get_name(), true);
+  ASSERT_TRUE(write_chunk(0, 2));
+  world.run_for(10s);
+  voters[0]->crash(CrashKind::kKill);
+  start_write(1, 2);
+  run_expected_failure([&] { EXPECT_TRUE(wait_for_requests(10s)); });
 }
 
 TEST_F(ThreeNodeEvidenceTest, RestartedCopyCountsOnlyOnceItHasCaughtUp) {
