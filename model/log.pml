@@ -4,7 +4,7 @@
  *
  * Parameters: MAX_TERM and MAX_INDEX (each at most 4), and optionally MAX_WRITE_INDEX.
  * Features: REPLACED_MEMBER=0..2, WITH_FENCE, WITH_OLD_DISK, WITHOUT_WRITES, WITH_SPARE,
- * WITH_RESERVATION, and WITH_DAMAGED_TAIL, which combines only with WITH_SPARE.
+ * WITH_RESERVATION, WITH_TAIL_OFFERS, and WITH_DAMAGED_TAIL, which combines only with WITH_SPARE.
  */
 
 #include "quorum.pml"
@@ -270,6 +270,24 @@ inline append_membership() {
     append_entry(entry_state[head - 1] + (IS_REMOVED(CHANGE_USES_JOINT) -> FINAL : 1))
   }
 }
+
+#ifdef WITH_TAIL_OFFERS
+/* Each voter's log is a prefix of its last term's, and its offer can arrive at any later time. */
+inline adopt_voter_entry(term, index) {
+  d_step {
+    term <= MAX_TERM && index > 0 && index <= INDEX(term_end[term]) &&
+    durable_position[_pid] != 0 &&
+    CONTAINS(LAST_POSITION(_pid), POSITION_IN_TERM(term, index - 1)) &&
+    !CONTAINS(LAST_POSITION(_pid), POSITION_IN_TERM(term, index)) &&
+    RULE(ADOPTION_KEEPS_NEWER_LOG, term_end[term] > LAST_POSITION(_pid)) ->
+    printf("member=%d adopts term=%d index=%d from a voter\n", _pid, term, index);
+    head = HIGHER(promised_term[_pid], term);
+    promise_term(_pid, head);
+    durable_position[_pid] = POSITION_IN_TERM(term, index);
+    update_restart_check()
+  }
+}
+#endif
 
 #define AWAITS_ACKNOWLEDGEMENT(term, index) \
   (term_primary[term] != NO_MEMBER && MATCH_INDEX(term_primary[term], _pid) < (index))
@@ -566,6 +584,9 @@ end:
   :: restart_primary()
   FOR_EACH_MEMBER(grant_vote)
   FOR_EACH_POSITION(store_entries)
+#ifdef WITH_TAIL_OFFERS
+  FOR_EACH_POSITION(adopt_voter_entry)
+#endif
 #ifdef WITH_MEMBERSHIP_CHANGE
   :: append_membership()
 #endif

@@ -41,10 +41,12 @@ struct ResourceLimit {
 
 // The resource that makes a revert pause, so that the rest of it remains for other volumes, or
 // kUnknown. That rest is 5% of the capacity for data, and 10% of the limit for the others.
+// `margin_percent` scales both.
 inline SpaceResource find_revert_limit(uint64_t data_capacity, ResourceLimit data,
-                                       ResourceLimit metadata, ResourceLimit memory) {
-  const auto is_reached = [](ResourceLimit resource, uint64_t margin) {
-    return resource.limit != 0 && resource.used + margin >= resource.limit;
+                                       ResourceLimit metadata, ResourceLimit memory,
+ uint64_t margin_percent = 100) {
+  const auto is_reached = [&](ResourceLimit resource, uint64_t margin) {
+    return resource.limit != 0 && resource.used + margin * margin_percent / 100 >= resource.limit;
   };
   if (is_reached(data, data_capacity / 20)) {
     return SpaceResource::kData;

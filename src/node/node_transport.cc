@@ -92,8 +92,10 @@ void NodeTransport::announce_space_level() {
     space_timer_.start(kSpacePollInterval, [this] { announce_space_level(); });
   }
   // Primaries ignore the level of a backup that lags, but it cannot lag while they refuse writes.
-  if (notice != SpaceNotice{} && has_device_fault(store_.get_statistics())) {
-    notice = {};
+  if (notice != SpaceNotice{}) {
+    const StoreStatistics statistics = store_.get_statistics();
+    notice.stops_reverts = must_stop_reverts(statistics);
+    notice = has_device_fault(statistics) ? SpaceNotice{} : notice;
   }
   if (std::exchange(announced_space_, notice) != notice) {
     for (const ChannelId channel : peer_channels_) {
@@ -245,9 +247,9 @@ bool NodeTransport::has_send_capacity(NodeId node_id) const {
          is_link_silent(peer->foreground);
 }
 
-bool NodeTransport::has_peer_space_for_revert(NodeId node_id) const {
+SpaceNotice NodeTransport::get_peer_space_notice(NodeId node_id) const {
   const auto* peer = find_peer(node_id);
-  return peer == nullptr || peer->foreground.peer_space == SpaceNotice{};
+  return peer != nullptr ? peer->foreground.peer_space : SpaceNotice{};
 }
 
 SpaceLevel NodeTransport::get_peer_space_level(NodeId node_id) const {

@@ -60,7 +60,7 @@ class NodeTransport final : public Transport {
   void prefetch_link(NodeId node_id) const override;
   bool has_send_capacity(NodeId node_id) const override;
   SpaceLevel get_peer_space_level(NodeId node_id) const override;
-  bool has_peer_space_for_revert(NodeId node_id) const override;
+  SpaceNotice get_peer_space_notice(NodeId node_id) const override;
 
  private:
   struct Link {

@@ -40,6 +40,16 @@ struct StoreStatistics {
   uint32_t write_stall_seconds = 0;   // Likewise.
 };
 
+// True once less than 30% of the rest that find_revert_limit() leaves is free. No revert's budget
+// then applies, so other volumes keep that part.
+inline bool must_stop_reverts(const StoreStatistics& statistics) {
+  return find_revert_limit(statistics.capacity_bytes,
+                           {statistics.used_bytes, statistics.write_limit_bytes},
+                           {statistics.metadata_bytes, statistics.metadata_limit_bytes},
+                           {statistics.memory_bytes, statistics.memory_limit_bytes},
+                           /*margin_percent=*/30) != SpaceResource::kUnknown;
+}
+
 // All replicas on one device. Call it on the device's event loop. Destroying it is a crash.
 class BlockStore {
  public:

@@ -230,9 +230,11 @@ struct SpaceNotice {
   SpaceLevel level = SpaceLevel::kAvailable;
   // The one that determines `level`. At kAvailable, the result of find_revert_limit().
   SpaceResource resource = SpaceResource::kUnknown;
+  bool stops_reverts = false;  // See must_stop_reverts().
 
   STEADYDISK_FIELDS(level)
   STEADYDISK_FIELDS_SINCE(2, resource)
+  STEADYDISK_FIELDS_SINCE(5, stops_reverts)
   bool operator==(const SpaceNotice&) const = default;
 };
 

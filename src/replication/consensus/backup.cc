@@ -55,11 +55,18 @@ void disown_unverified_versions(MemberContext& context, const GroupState& state)
   });
 }
 
-// A further entry could be neither acknowledged nor applied, and would only take metadata space.
-bool is_log_waiting_for_hung_device(const MemberContext& context) {
+// Entries accumulate behind a hung device. A member takes them while it has ample metadata space,
+// because it can confirm the hedge of a later write only after them.
+bool may_entry_fill_metadata(const MemberContext& context) {
   constexpr Duration kMinHangDuration = 500ms;
-  return context.log.get_durable_index() < context.log.get_last_index() &&
-         context.node.store.get_device_delay() >= kMinHangDuration;
+  if (context.log.get_durable_index() >= context.log.get_last_index() ||
+      context.node.store.get_device_delay() < kMinHangDuration) {
+    return false;
+  }
+  // Each idle member still takes one entry, which needs the last quarter.
+  const StoreStatistics statistics = context.node.store.get_statistics();
+  return statistics.metadata_bytes > statistics.metadata_limit_bytes / 4 * 3 ||
+         statistics.memory_bytes > statistics.memory_limit_bytes / 4 * 3;
 }
 
 }  // namespace
@@ -83,7 +90,7 @@ void Backup::handle_append(ChannelId channel, AppendRequest&& request) {
   // Control entries are few and small, and a takeover or a replacement may be waiting for them.
   const bool is_control = request.entry && request.entry->get_mutation() == nullptr;
   bool is_refused = is_control ? !log.contains_position(request.entry->position) &&
-                                     is_log_waiting_for_hung_device(context_)
+                                     may_entry_fill_metadata(context_)
                                : request.needs_reply && context_.node.is_store_backlogged();
   // The reserve is for entries that wait for this member. It skips others once they have committed.
   if (request.entry && !is_control && !request.may_use_reserve &&

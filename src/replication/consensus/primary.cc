@@ -51,10 +51,10 @@ bool has_imported_contents(const GroupHead& head) {
                                head.catalog_mark->import_base_epoch == kStandbyImportEpoch);
 }
 
-bool has_revert_budget(const MemberContext& context, uint64_t size_bytes) {
-  return context.revert_budget.has_space(size_bytes,
-                                         context.get_metadata().label.layout.get_group_count(
-                                             context.log.get_head().volume_size_bytes));
+SpaceNotice get_space_notice(const MemberContext& context, const AppendStream& stream) {
+  return stream.is_lagging()
+             ? SpaceNotice{}
+             : context.node.transport.get_peer_space_notice(stream.get_backup().node_id);
 }
 
 }  // namespace
@@ -231,7 +231,7 @@ std::optional<Reason> Primary::append_mutation(Mutation&& mutation) {
   const size_t excess_bytes = exceeds_revert_limit(mutation) ? mutation.data.size() : 0;
   if (!(is_mutation_admissible(mutation, level) || is_shrinking_trim(context_, mutation) ||
         (level < SpaceLevel::kCritical && is_replacing_revert_write(context_, mutation))) ||
-      (excess_bytes != 0 && !has_revert_budget(context_, excess_bytes)) ||
+      (excess_bytes != 0 && !has_revert_budget(excess_bytes)) ||
       !append_operation(std::move(mutation))) {
     count_rare_path<"replication.write_refused_for_space">();
     return context_.node.get_time() < context_.node.space_wait_deadline ? busy_reason
@@ -294,13 +294,22 @@ bool Primary::exceeds_revert_limit(const Mutation& mutation) const {
       has_imported_contents(head)) {
     return false;
   }
-  const NodeContext& node = context_.node;
-  const bool has_space = node.store.find_revert_limit() == SpaceResource::kUnknown &&
+  const bool has_space = context_.node.store.find_revert_limit() == SpaceResource::kUnknown &&
                          std::ranges::all_of(streams_, [&](const AppendStream& stream) {
-                           return stream.is_lagging() || node.transport.has_peer_space_for_revert(
-                                                             stream.get_backup().node_id);
+                           return get_space_notice(context_, stream) == SpaceNotice{};
                          });
   return !has_space && !is_replacing_revert_write(context_, mutation);
+}
+
+bool Primary::has_revert_budget(uint64_t size_bytes) const {
+  const StoreStatistics statistics = context_.node.store.get_statistics();
+  const uint32_t group_count = context_.get_metadata().label.layout.get_group_count(
+      context_.log.get_head().volume_size_bytes);
+  return context_.revert_budget.has_space(size_bytes, statistics.capacity_bytes, group_count) &&
+         !must_stop_reverts(statistics) &&
+         std::ranges::none_of(streams_, [&](const AppendStream& stream) {
+           return get_space_notice(context_, stream).stops_reverts;
+         });
 }
 
 Result<> Primary::append_operation(Operation operation) {

@@ -69,6 +69,7 @@ class Primary {
   bool has_space_credit(size_t size) const;
   SpaceLevel find_highest_space_level() const;
   bool exceeds_revert_limit(const Mutation& mutation) const;
+  bool has_revert_budget(uint64_t size_bytes) const;
 
   Result<> append_operation(Operation operation);
   void update_streams();

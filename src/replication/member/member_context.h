@@ -20,7 +20,7 @@ struct MemberContext {
   ReplicaLog log;
   PartialCopies partial_copies;
   PromiseStore promises{node.store, stored, [this] { on_change(); }};
-  RevertBudget revert_budget{node};
+  RevertBudget revert_budget;
   const GroupId group_id;
   const Member self;
   // The primary or candidate of the promised term, if known.

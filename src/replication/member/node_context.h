@@ -48,8 +48,8 @@ class Transport {
   virtual bool has_send_capacity(NodeId node_id) const = 0;
   // kAvailable while the peer is not connected.
   virtual SpaceLevel get_peer_space_level(NodeId node_id) const = 0;
-  // False while the connected peer has reached a limit of find_revert_limit().
-  virtual bool has_peer_space_for_revert(NodeId /*node_id*/) const { return true; }
+  // The default while the peer is not connected, or is below the limits of find_revert_limit().
+  virtual SpaceNotice get_peer_space_notice(NodeId /*node_id*/) const { return {}; }
 };
 
 struct ReplicationOptions {
@@ -92,7 +92,6 @@ struct NodeContext {
   size_t log_cache_used_bytes = 0;
   size_t queued_fetch_count = 0;
   size_t spare_log_bytes = 0;
-  uint64_t revert_excess_bytes = 0;  // Maintained by RevertBudget.
   HedgePolicy hedge_policy;
   absl::btree_map<NodeId, size_t> uncommitted_bytes_by_peer;  // Maintained by SpaceCredit.
   Instant space_wait_deadline;  // Until then, a write that finds a store full waits for space.

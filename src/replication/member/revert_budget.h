@@ -1,6 +1,8 @@
 #pragma once
 
-#include "replication/member/node_context.h"
+#include <cstdint>
+
+#include "group/group_state.h"
 
 namespace steadydisk {
 
@@ -8,19 +10,13 @@ namespace steadydisk {
 // outlives the member's terms, since the manager keeps handing a paused revert to other voters.
 class RevertBudget {
  public:
-  explicit RevertBudget(NodeContext& node) : node_(node) {}
-  RevertBudget(const RevertBudget&) = delete;
-  RevertBudget& operator=(const RevertBudget&) = delete;
-  ~RevertBudget() { node_.revert_excess_bytes -= used_bytes_; }
-
   // Releases what an ended or replaced revert has used.
   void track_revert(const GroupHead& head);
-  // `group_count` is that of the volume.
-  bool has_space(uint64_t size_bytes, uint32_t group_count) const;
-  void add_used_bytes(uint64_t size_bytes);
+  // `capacity_bytes` is that of the store, and `group_count` that of the volume.
+  bool has_space(uint64_t size_bytes, uint64_t capacity_bytes, uint32_t group_count) const;
+  void add_used_bytes(uint64_t size_bytes) { used_bytes_ += size_bytes; }
 
  private:
-  NodeContext& node_;
   AttachmentEpoch attachment_;
   uint64_t used_bytes_ = 0;
 };

@@ -264,6 +264,55 @@ TEST_F(FullClusterOperationTest, SmallRevertsFinishOnNearlyFullNodes) {
   EXPECT_TRUE(verify_volume());
 }
 
+// The revert of each volume adds one chunk to a node that is above the limit of a revert.
+class SmallRevertsTest : public FullClusterOperationTest {
+ protected:
+  void create_volumes(int count) {
+    for (int index = 0; index < count; ++index) {
+      ASSERT_EQ(
+          get_failure(fmt::format("create_volumes {{ names: 's{}' size_bytes: 4194304 }}", index)),
+          "");
+      ASSERT_EQ(
+          get_failure(fmt::format("attach_volumes {{ names: 's{}' gateway: 'gateway0' }}", index)),
+          "");
+      auto small_volume = open_export(fmt::format("s{}", index));
+      for (const char* snapshot : {"old", "new"}) {
+        small_volume->write(0, make_chunk(0, ++seed_),
+                            [](const Result<>& result) { EXPECT_TRUE(result); });
+        world.run_for(100ms);
+        ASSERT_EQ(get_failure("create_snapshots" + select_snapshot(index, snapshot)), "");
+      }
+      small_volume.reset();
+      ASSERT_EQ(get_failure(fmt::format("detach_volumes {{ names: 's{}' }}", index)), "");
+    }
+  }
+  static std::string select_snapshot(int index, const char* snapshot) {
+    return fmt::format(" {{ names {{ volume: 's{}' snapshot: '{}' }} }}", index, snapshot);
+  }
+
+ private:
+  uint64_t seed_ = 100;
+};
+
+TEST_F(SmallRevertsTest, StalledRevertBlocksNoSmallOne) {
+  ASSERT_NO_FATAL_FAILURE(create_volumes(1));
+  start_stalled_revert();
+  world.run_for(40s);
+  ASSERT_EQ(get_failure("revert_volumes" + select_snapshot(0, "old")), "");
+  world.run_for(10s);
+  EXPECT_FALSE(get_volume("s0").has_copy());
+}
+
+TEST_F(SmallRevertsTest, SuccessiveOnesLeaveSpaceForOtherVolumes) {
+  ASSERT_NO_FATAL_FAILURE(create_volumes(20));
+  fill_all_but_one_mebibyte();
+  for (int index = 0; index < 20; ++index) {
+    get_failure("revert_volumes" + select_snapshot(index, "old"));
+    world.run_for(2s);
+  }
+  EXPECT_TRUE(extend_filler());
+}
+
 TEST_F(FullClusterOperationTest, LargeRevertIsRefusedOnNearlyFullNodes) {
   fill_all_but_one_mebibyte();
   volume.reset();

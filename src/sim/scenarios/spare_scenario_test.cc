@@ -372,6 +372,17 @@ TEST_P(SilentSpareTest, VoterRestartsBesideThePrimaryAlone) {
 
 INSTANTIATE_TEST_SUITE_P(Voters, SilentSpareTest, testing::Values(1, 2));
 
+// A backup confirms a hedge only once it has received each earlier entry.
+TEST_F(SpareScenarioTest, SpareCoversTwoHungDevicesAfterASnapshotUpdate) {
+  ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
+  ASSERT_TRUE(secure_write(*voters[0]));
+  world.run_for(1s);
+  ASSERT_TRUE(execute_request("delete_snapshots { snapshot: 's' }"));
+  world.run_for(100ms);
+  start_write(1, 2);
+  EXPECT_TRUE(wait_for_requests(100ms));
+}
+
 TEST_F(SpareScenarioTest, NextAttachmentAndSnapshotContainASecuredWrite) {
   ASSERT_TRUE(secure_write(*voters[0]));
   std::ranges::for_each(voters, [&](NodeHost* voter) { power_off(*voter); });

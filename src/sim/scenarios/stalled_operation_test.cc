@@ -1,4 +1,4 @@
-#include "sim/scenarios/cluster_fixture.h"
+#include "sim/scenarios/restore_fixture.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -68,14 +68,14 @@ TEST_F(StalledOperationTest, CreationAndResizeEndAlthoughOneDeviceHangs) {
 }
 
 // With three hosts, the groups that a resize adds wait for a host that has just failed.
-class StalledResizeTest : public ClusterFixture {
+class StalledResizeTest : public RestoreFixture {
  protected:
   static constexpr uint64_t kNewSizeBytes = 32 << 20;
 
-  StalledResizeTest() : ClusterFixture(3) {}
+  StalledResizeTest() : RestoreFixture(3) {}
 
   void SetUp() override {
-    ClusterFixture::SetUp();
+    RestoreFixture::SetUp();
     ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
     ASSERT_TRUE(write_all_chunks(2));
     volume.reset();
@@ -131,6 +131,24 @@ TEST_F(StalledResizeTest, BothEndIfTheHostReturnsDuringTheRevert) {
   world.run_for(10s);
   EXPECT_EQ(get_volume().size_bytes(), kNewSizeBytes);
   expect_reverted_contents();
+}
+
+// The merge ends the resize, so the revert must cover the new groups too.
+TEST_F(StalledResizeTest, BothEndAfterACatalogRestore) {
+  set_read_delay(3s);
+  ASSERT_TRUE(start_revert());
+  world.run_for(1s);
+  ASSERT_TRUE(get_volume().has_copy());
+  take_backup();
+  set_read_delay({});
+  world.run_for(10s);
+  mark_backup();
+  failed_node_.crash(CrashKind::kKill);
+  start_restore();
+  failed_node_.start();
+  wait_for_merge();
+  expect_reverted_contents();
+  EXPECT_EQ(get_volume().size_bytes(), kNewSizeBytes);
 }
 
 TEST_F(StalledResizeTest, ResizeEndsAfterAnAbortOfTheRevert) {
