@@ -14,3 +14,11 @@ that entry before the older one. Its primary treats the refusal like that of a w
 **Test.** `UnreplacedHungDeviceTest.ControlEntriesDoNotFillItsMetadata` was the expected failure. Seeds 330008960 and 330016898 failed just before the fix, and pass with it.
 
 **Cost.** On a device that is overloaded to that delay, a control entry can be sent twice.
+
+## A regression: a snapshot ended the spare's coverage
+
+An independent tester (a model) hung the devices of both backups, and deleted a snapshot. No later write was acknowledged. A backup confirms a hedge from memory, but only after each earlier entry.
+An independent reading (by a model) had checked the refusal only for safety.
+
+The refusal now also needs the metadata or the maps' memory to be above three quarters of their limit, and the member to have no uncommitted hedge.
+`SpareCoversTwoHungDevicesAfterASnapshotUpdate` fails without that. Above that usage, two control entries that precede the first write of such an outage still delay it until a device returns.

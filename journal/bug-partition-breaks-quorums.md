@@ -14,5 +14,6 @@ the other, replacing X by a node on Z's side needs a quorum on both sides.
 
 **Cost.** The replacement starts one probe later, and not at all while the link between the other voters is broken in either direction.
 
-**What remains.** The faults themselves are still false, and `status` calls a group with two such voters unavailable while it serves. A right verdict needs probes from
-each voter of the node's groups, which was not attempted. `PartitionedObserverTest.VolumeThatServesIsNotUnavailable` is an expected failure.
+**The status.** It called a group with two such voters unavailable while it served. It now also accepts the links that a serving group uses: the primary reaches a backup that does not
+lag, and the volume's gateway reaches both. `node ok-to-stop` and evictions keep the stricter rule. `PartitionedObserverTest.VolumeThatServesIsNotUnavailable` was the expected failure.
+The nodes keep their faults, so the cluster is `degraded`. A detached volume has no gateway to vouch for it, and still counts as unavailable.

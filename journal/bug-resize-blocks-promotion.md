@@ -13,3 +13,6 @@ covers the same groups from its start to its end.
 **Tests.** `StalledResizeTest` covers a host that stays away, one that returns during the revert, and an abort. All three fail without the fix.
 
 **Cost.** A promoted volume grows to its source's last size once the host returns.
+
+**A regression.** An independent tester (a model) restored a catalog from during such a revert. The merge ended the resize, and the new groups never got the revert's fence, so the revert never ended.
+A merge that adds groups to a reverting volume now makes its fence pending. `StalledResizeTest.BothEndAfterACatalogRestore` fails without that.

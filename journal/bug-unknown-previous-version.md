@@ -21,3 +21,16 @@ silent voter's disk is lost, the skipped writes are gone, and the salvage is nee
 **Test.** `UnknownPreviousVersionTest` is the expected failure.
 
 Seeds 330003377, 330007912 and 320004105 (with `encryption`) look similar, but run at cluster version 2 and have no such gap. The previous contents are doubtful in two, and corrupt in the third, which is `UnfinalizedOverlappingDoubtTest`.
+
+## No fix exists for those at cluster version 2
+
+The group serves only once the write's index has committed, with an entry that 0.2.1 can apply. The returning voter may run that release, and may have the only intact copy of the write or of its predecessor.
+
+| Entry at that index | Effect |
+| --- | --- |
+| The write, or a substitute with the previous contents | No running member has that data. |
+| An empty entry | It drops a write that may have been acknowledged. |
+| A substitute without previous contents | If the returning voter lacks the write, it frees the last copy of the saved contents. |
+| A substitute with the contents from before both doubtful writes | If that voter has only the first write, its denial of the second restores older data. |
+
+So every entry trades the wait for a loss. The seeds keep the voter down during their check of liveness, and fail for that reason.

@@ -15,6 +15,7 @@ RESERVATION = "log.pml WITH_SPARE WITH_RESERVATION"
 CONFIGURATIONS = {
     "takeover": "log.pml MAX_TERM=3 MAX_INDEX=3",
     "four_terms": "log.pml MAX_TERM=4 MAX_INDEX=2",
+    "tail_offers": "log.pml MAX_TERM=3 MAX_INDEX=2 WITH_TAIL_OFFERS",
     "replace_backup": "log.pml MAX_TERM=2 MAX_INDEX=3 REPLACED_MEMBER=2",
     "replace_primary": "log.pml MAX_TERM=3 MAX_INDEX=2 REPLACED_MEMBER=0",
     "fence": "log.pml MAX_TERM=2 MAX_INDEX=3 REPLACED_MEMBER=2 WITH_FENCE WITHOUT_WRITES",

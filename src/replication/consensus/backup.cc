@@ -55,12 +55,13 @@ void disown_unverified_versions(MemberContext& context, const GroupState& state)
   });
 }
 
-// Entries accumulate behind a hung device. A member takes them while it has ample metadata space,
-// because it can confirm the hedge of a later write only after them.
+// Entries accumulate behind a hung device. A member takes them while its group hedges, or while it
+// has ample metadata space, because it can confirm the hedge of a later write only after them.
 bool may_entry_fill_metadata(const MemberContext& context) {
   constexpr Duration kMinHangDuration = 500ms;
   if (context.log.get_durable_index() >= context.log.get_last_index() ||
-      context.node.store.get_device_delay() < kMinHangDuration) {
+      context.node.store.get_device_delay() < kMinHangDuration ||
+      get_hedged_position(context).index > context.log.get_commit_index()) {
     return false;
   }
   // Each idle member still takes one entry, which needs the last quarter.
