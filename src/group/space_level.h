@@ -44,7 +44,7 @@ struct ResourceLimit {
 // `margin_percent` scales both.
 inline SpaceResource find_revert_limit(uint64_t data_capacity, ResourceLimit data,
                                        ResourceLimit metadata, ResourceLimit memory,
- uint64_t margin_percent = 100) {
+                                       uint64_t margin_percent = 100) {
   const auto is_reached = [&](ResourceLimit resource, uint64_t margin) {
     return resource.limit != 0 && resource.used + margin * margin_percent / 100 >= resource.limit;
   };

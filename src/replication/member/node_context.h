@@ -87,7 +87,7 @@ struct NodeContext {
   bool has_rack_label = false;  // In the node's configuration.
 
   NodeId node_id = 0;
-  bool may_have_former_disk = false;  // See proto::NodeRegistered::has_former_disk.
+  bool may_have_former_disk = false;         // See proto::NodeRegistered::has_former_disk.
   std::vector<NodeId> unreachable_node_ids;  // Ascending. See Replica::handle_link_change().
   size_t log_cache_used_bytes = 0;
   size_t queued_fetch_count = 0;
