@@ -515,6 +515,17 @@ TEST_F(CatalogMergeTest, UnusedCloneOfADeletedSnapshotIsRemoved) {
   EXPECT_EQ(merge_volumes().size(), 1);
 }
 
+// An empty member would count as a copy that has yet to report, and block the deletion.
+TEST_F(CatalogMergeTest, MissingMembersOfACloneOfADeletedSnapshotAreNotCreated) {
+  proto::VolumeRecord& clone = get_catalog().volumes[0];
+  clone.clear_is_ready();
+  clone.mutable_origin()->set_volume_id(5);
+  get_catalog().stripes[0].mutable_groups(0)->mutable_voters(0)->set_start_count(1);
+  apply_merge();
+  ASSERT_TRUE(get_catalog().volumes.at(0).is_ready());
+  EXPECT_EQ(get_catalog().stripes.at(0).groups(0).voters(0).start_count(), 0);
+}
+
 TEST_F(CatalogMergeTest, AdoptsTheClusterVersionOfItsNodes) {
   get_catalog().cluster->set_format_version(kPreviousVersion);
   ClusterInventory inventory;

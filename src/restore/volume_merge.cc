@@ -577,6 +577,10 @@ void presume_groups_ready(VolumeRecords& records) {
   for (proto::GroupRecord& group :
        std::views::drop(records.groups, records.get_ready_group_count())) {
     group.clear_generation();
+    // A missing member is then lost. It would otherwise be created empty, and look like a copy.
+    for (proto::MemberRecord& voter : *group.mutable_voters()) {
+      voter.clear_start_count();
+    }
   }
   proto::VolumeRecord& volume = records.volume;
   volume.set_is_ready(true);
