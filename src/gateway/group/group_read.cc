@@ -162,23 +162,24 @@ void GroupRead::start_round() {
 // Replies to the round still count until the next one starts.
 void GroupRead::end_round() {
   const Instant now = pool_.get_time();
+  // Under overload, rounds at a fixed rate would alone keep the members busy with refusing them.
+  const Duration hedge_delay = options_.is_background ? 0ns : get_hedge_delay().get_delay();
+  const Duration retry_delay =
+      compute_backoff(std::max(kInitialRetryDelay, hedge_delay / 4), round_count_++,
+                      std::clamp(16 * hedge_delay, kMaxRetryDelay, kMaxRoundTimeout));
   is_every_copy_corrupt_ = std::ranges::all_of(sources_, &Source::is_corrupt);
   if (is_every_copy_corrupt_) {
     if (!corruption_ || now - corruption_->latest_time > kMaxCorruptionGap) {
       corruption_ = Corruption{.start_time = now};
     }
-    corruption_->latest_time = now;
+    corruption_->latest_time = now + retry_delay;  // The read's own backoff is no gap.
   }
   needs_barrier_ |= !is_confirmed();
   if (needs_barrier_ && now - start_time_ >= kBarrierDelay) {
     group_.request_barrier();
   }
   is_round_ended_ = true;
-  // Under overload, rounds at a fixed rate would alone keep the members busy with refusing them.
-  const Duration hedge_delay = options_.is_background ? 0ns : get_hedge_delay().get_delay();
-  timer_.start(compute_backoff(std::max(kInitialRetryDelay, hedge_delay / 4), round_count_++,
-                               std::clamp(16 * hedge_delay, kMaxRetryDelay, kMaxRoundTimeout)),
-               [this] { retry_round(); });
+  timer_.start(retry_delay, [this] { retry_round(); });
 }
 
 // Keeps one request for data, and enough for two confirmations, pending at members that are not

@@ -10,6 +10,7 @@
 #include "base/rare_path.h"
 #include "manager/placement/spare_placement.h"
 #include "manager/state/attachment_state.h"
+#include "manager/state/group_links.h"
 #include "manager/state/group_racks.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/inherited_snapshots.h"
@@ -288,8 +289,9 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   state_.update_shared_racks(group);
   GroupHealth health = assess_group(state_, group);
   const MemberId expired_id = track_impairment(group, health);
-  if (auto record = planner_.plan_repair(group, health, expired_id,
-                                         detector_.is_replacement_deferred(group.record.id()))) {
+  const bool is_replacement_deferred =
+      detector_.is_replacement_deferred(group.record.id()) || are_survivors_separated(group);
+  if (auto record = planner_.plan_repair(group, health, expired_id, is_replacement_deferred)) {
     if (expired_id != 0 && expired_id == find_stalled_fill(group, health)) {
       count_rare_path<"manager.stalled_fill_replaced">();
       start_probation(context_,
@@ -399,6 +401,26 @@ bool GroupReconciler::may_need_impaired_voter(const GroupEntry& group) {
   return (fault == NodeFault::kUnreachable || fault == NodeFault::kCannotConnect) &&
          links_.find_unconfirmed_link(group, start_time, is_other_voter,
                                       /*includes_gateways=*/false);
+}
+
+// The replacement of the absent third voter could not commit then. Its joint configuration would
+// also keep that voter from forming a quorum when it returns. Only a suspect link costs a probe.
+bool GroupReconciler::are_survivors_separated(const GroupEntry& group) {
+  absl::InlinedVector<const NodeState*, kReplicaCount> nodes;
+  for (const proto::MemberRecord& voter : group.record.voters()) {
+    if (const NodeState& node = state_.get_node(voter.node_id()); node.is_up() && !node.is_late) {
+      nodes.push_back(&node);
+    }
+  }
+  const auto is_suspect = [&](size_t index) {
+    return nodes[index]->has_network_fault() || is_link_broken(*nodes[index], *nodes[1 - index]);
+  };
+  const auto confirm_link = [&](size_t index) {
+    return links_.confirm_link(group, nodes[index]->record.id(), nodes[1 - index]->record.id(),
+                               context_.get_time() - links_.get_timeout());
+  };
+  return nodes.size() == 2 && (is_suspect(0) || is_suspect(1)) && !confirm_link(0) &&
+         !confirm_link(1);
 }
 
 // The node's whole traffic counts, because a fill can wait in its queue for minutes.

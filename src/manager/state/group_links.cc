@@ -25,10 +25,6 @@ bool runs_without_manager(const NodeState& node) {
   return node.relay_time || node.is_reached_only_by_gateway;
 }
 
-bool is_link_broken(const NodeState& source, const NodeState& target) {
-  return source.is_up() && target.is_up() && !is_reachable(source.presence, target);
-}
-
 // A peer that has just restarted lists `node` only as silent, which refutes nothing.
 bool is_unreachable_from(const ClusterState& state, std::span<const NodeId> peer_ids,
                          const NodeState& node) {
@@ -108,6 +104,10 @@ bool has_connected_primary(const ClusterState& state, const GroupEntry& group) {
 }
 
 }  // namespace
+
+bool is_link_broken(const NodeState& source, const NodeState& target) {
+  return source.is_up() && target.is_up() && !is_reachable(source.presence, target);
+}
 
 const GatewayState* find_connected_gateway(const ClusterState& state, const VolumeState& volume) {
   const auto entry = state.get_gateways().find(volume.record.gateway());

@@ -9,6 +9,9 @@
 // nodes' reports count then.
 namespace steadydisk {
 
+// True if both nodes are up, and `source` reports `target` as unreachable.
+bool is_link_broken(const NodeState& source, const NodeState& target);
+
 // Null unless the volume is attached to a gateway that is up.
 const GatewayState* find_connected_gateway(const ClusterState& state, const VolumeState& volume);
 

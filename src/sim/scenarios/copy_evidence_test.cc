@@ -168,6 +168,33 @@ TEST_F(PartitionedObserverTest, VolumeThatServesIsNotUnavailable) {
   EXPECT_EQ(get_status().health(), "degraded");
 }
 
+class PauseInPartitionTest : public CopyEvidenceTest {
+ protected:
+  // Every other node is on the side of voters[2], where a successor would need a quorum.
+  bool write_after_pause(Duration partition_age) {
+    for (const auto& node : cluster.get_nodes()) {
+      for (const NodeHost* voter : {voters[0], voters[1]}) {
+        world.get_network().set_partitioned(voter->get_name(), node->get_name(),
+                                            node.get() != voters[0] && node.get() != voters[1]);
+      }
+    }
+    world.run_for(partition_age);
+    voters[1]->get_process().set_paused(true);
+    world.run_for(4s);
+    voters[1]->get_process().set_paused(false);
+    world.run_for(3s);
+    start_write(0, 2);
+    return wait_for_requests(10s);
+  }
+};
+
+TEST_F(PauseInPartitionTest, GroupServesAgain) { EXPECT_TRUE(write_after_pause(5s)); }
+
+TEST_F(PauseInPartitionTest, GroupServesAgainIfThePartitionHasJustBegun) {
+  const bool is_written = write_after_pause(100ms);
+  run_expected_failure([&] { EXPECT_TRUE(is_written); });
+}
+
 TEST_F(CopyEvidenceTest, CloneLeavesANodeThatCannotFetchFromItsOrigin) {
   ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
   // It still reaches two nodes, so it has no fault.
