@@ -242,7 +242,8 @@ TEST_F(TermHistoryTest, LastTermOfASilentHolderSurvivesRestartsOfTheOthers) {
   expect_write_without_member_1({4, 2});
 }
 
-// Member 4 is cut off while member 2 returns for 200 terms, and then installs the state of member 1.
+// Member 4 is cut off while member 2 returns for 200 terms, and then installs the state of
+// member 1.
 TEST_F(TermHistoryTest, InstalledHistoryKeepsTheLastTermOfASilentHolder) {
   skip_write_on_member_4();
   isolated_ids = {2};

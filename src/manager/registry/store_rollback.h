@@ -22,8 +22,8 @@ class RollbackRecorder {
 
   // Call for a new process, once `record` has its start count.
   void record_start(proto::NodeRecord& record, const proto::RegisterNode& request);
-  // Call for each registration, after record_start(). The image's process may have the complete list
-  // of a former disk that this leader has inherited.
+  // Call for each registration, after record_start(). The image's process may have the complete
+  // list of a former disk that this leader has inherited.
   void verify_former_disk(proto::NodeRecord& record, const proto::RegisterNode& request);
   void describe_former_disk(const proto::NodeRecord& record, const proto::RegisterNode& request,
                             proto::NodeRegistered& reply) const;

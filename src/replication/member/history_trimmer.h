@@ -45,8 +45,8 @@ class HistoryTrimmer {
   void drop_terms();
 
   MemberContext& context_;
-  IntervalSet own_indexes_;   // Durably applied here.
-  IntervalSet peer_indexes_;  // Durably applied by a member that has answered the last probes.
+  IntervalSet own_indexes_;       // Durably applied here.
+  IntervalSet peer_indexes_;      // Durably applied by a member that has answered the last probes.
   LogIndex peer_prefix_end_ = 0;  // One of those members has every index below it.
   std::map<MemberId, PeerProgress> peers_;
   Term probed_term_ = 0;  // The applied term at the last probes.

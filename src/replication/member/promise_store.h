@@ -26,8 +26,8 @@ class PromiseStore {
   void promise_term(Term term);
   // From now on, each promise reserves the terms after it. It needs cluster version 4.
   void enable_reservation();
-  // A restart then needs no witness. Call it only outside a restart check, which may still depend on
-  // the stored reservation.
+  // A restart then needs no witness. Call it only outside a restart check, which may still depend
+  // on the stored reservation.
   void release_reservation();
 
  private:
