@@ -1,13 +1,18 @@
-# A dead source blocks the unpublication of a migration's destination (open)
+# A dead source blocked the unpublication of a migration's destination
 
 **Found by** an independent tester (a model) of the CSI driver.
 
-**How it shows.** ControllerUnpublishVolume of the live destination times out while the source's gateway is down.
+**How it showed.** ControllerUnpublishVolume of the live destination timed out while the source's gateway was down.
 
 **Cause.** The source's renewal fences the destination, because the manager's fence would end the source's attachment too.
 
-**Considered, and not built.** Succeeding once the destination has dropped its export is not enough: after a forced abort, its
-first write can still be on its way to an unfenced group. The destination's release excludes that, but the catalog does not
-record it, so a repeated call cannot tell the two cases apart. A fix needs that record, and the simulator's check.
+**Rejected.** Succeeding once the destination has dropped its export is not enough: after a forced abort, its first write can still
+be on its way to an unfenced group.
 
-**Test.** `test_destination_is_unpublished_while_the_source_is_down`, an expected failure.
+**Fix.** A destination that answers the abort's release has never written, and refuses new clients. The abort now records that grant
+as `released_grant`. The unpublication succeeds if that is the last standby's grant, the source is down, and the destination has applied
+the assignment without the export. The fence stays pending, so no other command treats the abort as finished.
+
+**Test.** `test_destination_is_unpublished_while_the_source_is_down`. The simulator has no CSI driver, and did not check the rule.
+
+**Cost and limits.** None. If both gateways are down, nothing shows that the destination has not written, so the call still waits.

@@ -14,7 +14,7 @@ then has the snapshot's contents.
 
 The stamps of two catalogs have no order, so a tester made a late gateway undo a limit from after the restore. A limit
 that is set before the gateway has registered with the leader now always wins
-(`LateGatewayDoesNotUndoALimitFromAfterTheRestore`). If the backup itself has such a limit, it wins over a later one. No fix has been tried for that
-(`RestorePendingLimitTest`).
+(`LateGatewayDoesNotUndoALimitFromAfterTheRestore`). If the backup itself had such a limit, it won over a later one. Assignments therefore carry that limit's stamp as
+`overriding_limit_stamp_id`. A gateway that reports it has received that limit, so its own is no older (`RestorePendingLimitTest`).
 
 **Cost.** None.

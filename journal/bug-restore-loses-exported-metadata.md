@@ -17,7 +17,7 @@ its run again with later contents.
  `SnapshotThatNoGatewayReportsHasTheTimeOfItsPredecessor`.
 
 **Cost and limits.** An assignment has about 50 more bytes for each snapshot. Labels and long names count towards a gateway's 48 MiB.
-Raising every snapshot's share from 160 to 240 bytes was dropped, since it lowered the limit for short names too. The objects of a detached volume still lose their names
-and ids, and so does the label that marks a CSI volume as deleted. Only the nodes could keep those, and both a replica's label and a log entry
-have a fixed format, so that needs a new cluster version. A CSI id from the volume's id and the epoch was rejected: existing ids would
+Raising every snapshot's share from 160 to 240 bytes was dropped, since it lowered the limit for short names too. The objects of a detached volume still lost their names
+and ids, and so did the label that marks a CSI volume as deleted. Only the nodes could keep those, and both a replica's label and a log entry
+have a fixed format, so that needed [a new cluster version](bug-restore-loses-csi-ids.md). A CSI id from the volume's id and the epoch was rejected: existing ids would
 differ from the listed ones, and the driver of 0.3.0 could not parse it.

@@ -9,6 +9,9 @@
 **Fix.** A standby looks up the address of each node record that its mirror reads. A node's restart changes that record, and so refreshes the entry.
 The source address of a node's registration was rejected as a fallback, because its data port can be on another interface.
 
-**Test.** `test_snapshot_succeeds_after_a_manager_failover_without_dns`.
+A manager has no data directory, so one that started during the outage still knew no name. The leader therefore keeps the result of its last lookup in
+the node's record, and every manager uses that while its own first lookup fails or is slow.
 
-**Cost and limits.** One lookup for each change of a node record. A manager has no data directory, so one that starts during the outage still knows no name.
+**Tests.** `test_snapshot_succeeds_after_a_manager_failover_without_dns` and `test_snapshot_succeeds_after_a_manager_restart_without_dns`.
+
+**Cost.** One lookup for each change of a node record, and one catalog write for each change of a node's addresses.

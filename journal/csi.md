@@ -83,6 +83,6 @@ Unpublishing or unstaging something unknown succeeds, because it is certainly no
 - `CreateSnapshot` and a clone name their source volume in the request. If it is deleted and created again during the call, the call fails, but can leave a snapshot
   of the new volume. No test causes this race.
 - A killed plugin's request to migrate can still be in the network when the unpublication arrives. The manager refuses it only after 4 s.
-  No node receives that migration's token, so it adds no writer. A test starts such a migration with the CLI; none delays the request itself.
+  No node receives that migration's token, so it adds no writer. A test starts such a migration with the CLI; it is [now refused](bug-migration-follows-unpublication.md).
 - The gateway writes back the page cache of its own host, and is not marked with `PR_SET_IO_FLUSHER`. Memory exhaustion on a node was not tested.
 - The sidecars, csi-sanity and KubeVirt are not packaged, and have not been run.

@@ -347,6 +347,33 @@ def test_request_id_is_not_reused_with_another_revision(process_cluster: Process
     assert code == "INVALID_ARGUMENT"
 
 
+def test_repetition_succeeds_after_a_change_that_did_not_undo_it(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    api = ApiClient(cluster.add_api_daemon(), None)
+    cluster.stack.callback(api.channel.close)
+    cluster.create_attached_volume("db", MIB)
+    cluster.run_command("snapshot", "create", "db@monday")
+    requests = [
+        ("DetachVolume", dict(request_id="detach", name="db")),
+        ("RevertSnapshot", dict(request_id="revert", volume="db", name="monday")),
+        ("SetConsistencyGroup", dict(request_id="join", name="db", consistency_group="vm")),
+        ("LimitVolume", dict(request_id="iops", name="db", max_iops=100)),
+        ("LabelVolume", dict(request_id="owner", name="db", labels={"owner": "red"})),
+        ("LabelVolume", dict(request_id="tier", name="db", labels={"tier": "gold"})),
+    ]
+
+    def list_refused_ids() -> list[str]:
+        return [fields["request_id"] for method, fields in requests if api.get_code(
+            method, expected_revision=api.read_revision("db"), **fields) != "OK"]
+    assert list_refused_ids() == []
+    assert list_refused_ids() == []
+    cluster.run_command("volume", "limit", "db", "--iops", 200)
+    api.change_volume("LabelVolume", "db", request_id="other", labels={"tier": ""})
+    assert list_refused_ids() == ["iops", "tier"]
+
+
 def test_new_leader_reports_no_partial_tenant_usage(process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     cluster.start_cluster(nodes=3)

@@ -78,8 +78,8 @@ class ControlServer {
     const PeerIdentity* identity = nullptr;  // The channel owns it. Null without TLS.
     bool is_waiting = true;                  // For an observer.
     proto::SoftwareVersion software;
-    int64_t certificate_expiry_unix_seconds =
-        0;  // As announced, since a renewal keeps the session.
+    // As announced, since a renewal keeps the session.
+    int64_t certificate_expiry_unix_seconds = 0;
     Instant accept_time;
     Instant last_message_time = Instant::min();  // For the observer.
   };

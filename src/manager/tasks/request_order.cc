@@ -309,6 +309,46 @@ void update_stamp(const Request& request, uint64_t id, proto::RequestStamp& stam
   stamp.set_request_id(request.request_id());
 }
 
+bool has_label(const proto::VolumeRecord& record, const proto::VolumeLabel& expected) {
+  const auto label = std::ranges::find(record.labels(), expected.key(), &proto::VolumeLabel::key);
+  return (label != record.labels().end() ? label->value() : "") == expected.value();
+}
+
+// False for a request that asks for an event, such as a revert, since no later one undoes that.
+bool lacks_requested_state(const Request& request, const VolumeState& volume,
+                           const Subject& subject) {
+  const proto::VolumeRecord& record = volume.record;
+  const proto::LimitVolumes& limits = request.limit_volumes();
+  const proto::MigrateVolumes& migration = request.migrate_volumes();
+  switch (request.body_case()) {
+    case Request::kAttachVolumes:
+      return subject.is_volume && record.gateway() != request.attach_volumes().gateway();
+    case Request::kDetachVolumes:
+      return subject.is_volume && request.subject_id() == 0 && !record.gateway().empty();
+    case Request::kFenceGateway:
+      return true;  // Its subjects are what the gateway has now.
+    case Request::kMigrateVolumes:
+      return migration.action() == proto::MigrateVolumes::START
+                 ? migration.gateway() != record.standby_gateway() &&
+                       migration.gateway() != record.gateway()
+                 : !record.standby_gateway().empty();
+    case Request::kSetConsistencyGroup:
+      return record.consistency_group() != request.set_consistency_group().consistency_group();
+    case Request::kLimitVolumes:
+      return (limits.has_iops() && limits.iops() != record.limits().iops()) ||
+             (limits.has_bytes_per_second() &&
+              limits.bytes_per_second() != record.limits().bytes_per_second());
+    case Request::kLabelVolume:
+      return !std::ranges::all_of(request.label_volume().labels(),
+                                  std::bind_front(has_label, std::cref(record)));
+    case Request::kShareSnapshots:
+      return volume.snapshots.at(subject.name.substr(record.name().size() + 1)).is_shared() !=
+             request.share_snapshots().is_shared();
+    default:
+      return false;
+  }
+}
+
 }  // namespace
 
 Result<> refuse_outdated_request(std::string_view kind, std::string_view name,
@@ -400,9 +440,12 @@ bool has_seen_undoing_change(ClusterState& state, const Request& request, uint64
   return std::ranges::any_of(
       SubjectResolver(state, answered, describe_request(answered)).take_subjects(),
       [&](const Subject& subject) {
-        return !subject.is_newer && subject.stamp != nullptr &&
-               has_later_conflict(answered, *subject.stamp) &&
-               subject.stamp->id() < request.issue_clock().next_id();
+        return (subject.is_volume || subject.snapshot_id != 0) && !subject.is_newer &&
+               subject.stamp != nullptr && has_later_conflict(answered, *subject.stamp) &&
+               subject.stamp->id() < request.issue_clock().next_id() &&
+               lacks_requested_state(
+                   request, *state.find_volume(subject.name.substr(0, subject.name.find('@'))),
+                   subject);
       });
 }
 

@@ -11,6 +11,7 @@ class RestoreFixture : public BackupFixture {
   explicit RestoreFixture(size_t node_count = 5) : BackupFixture(node_count, 64 << 20) {}
 
   void take_backup() { backup_ = cluster.get_etcd().get_items(); }
+  void set_backup(SimulatedEtcd::Items items) { backup_ = std::move(items); }
 
   // The next restore is then that of `steadydisk catalog restore`.
   void mark_backup() { add_restore_marker(backup_); }
