@@ -225,6 +225,8 @@ void ManagerSession::handle_message(const proto::FromManager& message) {
     proto::ToManager reply;
     *reply.mutable_node_inventory() =
         collect_inventory(parts_.context.store, parts_.identity, message.inventory_request());
+    reply.mutable_node_inventory()->set_highest_deleted_member_id(
+        parts_.replicas.get_highest_deleted_id());
     link_.send(reply);
   } else if (message.has_health_notice()) {
     handle_health_notice(message.health_notice());

@@ -123,6 +123,8 @@ class CatalogMerge {
 
   void collect_evidence() {
     for (const auto& [store_id, node] : inventory_.nodes) {
+      // The backups of a deleted volume remain, and a standby orders a name's volumes by their ids.
+      highest_id_ = std::max(highest_id_, node.inventory.highest_deleted_member_id());
       for (const proto::ReplicaInventory& replica : node.inventory.replicas()) {
         highest_id_ = std::max({highest_id_, replica.member_id(), replica.spare().id()});
         if (!replica.voters().empty() && !replica.is_spare() && !is_deleted_replica(replica)) {

@@ -1,0 +1,48 @@
+// A standby takes the backups with the highest volume id for those of a name's newest volume.
+#include "sim/scenarios/restore_evidence_fixture.h"
+#include "simio/expected_failure.h"
+
+namespace steadydisk::sim {
+namespace {
+
+class RestoreIdOrderTest : public RestoreEvidenceFixture {
+ protected:
+  // Each leader of the lost catalog skips a random number of ids.
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(RestoreEvidenceFixture::SetUp());
+    take_backup();
+    mark_backup();
+    for (int count = 0; count < 12; ++count) {
+      cluster.get_managers().front()->crash(CrashKind::kKill);
+      cluster.get_managers().front()->start();
+      create_volume_and_get_id();
+      ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+    }
+    deleted_id = create_volume_and_get_id();
+    ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+    world.run_for(5s);
+  }
+
+  uint64_t create_volume_and_get_id() {
+    EXPECT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+    return get_volume("w").id();
+  }
+
+  uint64_t deleted_id = 0;
+};
+
+TEST_F(RestoreIdOrderTest, NewVolumeHasAHigherIdThanADeletedOne) {
+  restore_backup();
+  EXPECT_GT(create_volume_and_get_id(), deleted_id);
+}
+
+TEST_F(RestoreIdOrderTest, NewVolumeHasAHigherIdAfterARestartOfAllNodes) {
+  crash_nodes(list_nodes());
+  start_nodes(list_nodes());
+  restore_backup();
+  const uint64_t id = create_volume_and_get_id();
+  run_expected_failure([&] { EXPECT_GT(id, deleted_id); });
+}
+
+}  // namespace
+}  // namespace steadydisk::sim
