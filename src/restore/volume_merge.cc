@@ -499,6 +499,7 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
   if (volume.name().empty()) {
     evidence.recover_layout(volume);
   }
+  const size_t recorded_group_count = records.get_ready_group_count();
   if (have_pending_groups_served(records, evidence)) {
     presume_groups_ready(records);
   }
@@ -538,6 +539,10 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
   merge_snapshots(records, evidence, recorded_epoch, unix_seconds);
   merge_import(records, evidence, was_incomplete, cluster_version);
   merge_attachment(records, evidence, was_incomplete, cluster_version);
+  // A revert can overlap a resize, and does not end until each ready group has its fence.
+  if (volume.has_revert() && records.get_ready_group_count() > recorded_group_count) {
+    volume.set_is_fence_pending(true);
+  }
   merge_limits(volume, evidence);
   recover_labels(volume, evidence, is_from_backup || was_incomplete);
   record_superseded_logs(volume, evidence);

@@ -406,7 +406,8 @@ def test_unwritable_audit_log_changes_no_answer(process_cluster: ProcessCluster)
     cluster.stack.callback(api.channel.close)
     creation = dict(request_id="first", name="db", size_bytes=MIB)
     volume = api.call_method("CreateVolume", **creation)
-    wait_until(lambda: '"succeeded"' in log_path.read_text(), "the outcome is audited")
+    cluster.run_command("snapshot", "create", "db@monday")
+    wait_until(lambda: log_path.read_text().count('"succeeded"') == 2, "the outcomes are audited")
     log_path.unlink()
     log_path.mkdir()
 
@@ -415,3 +416,6 @@ def test_unwritable_audit_log_changes_no_answer(process_cluster: ProcessCluster)
                         size_bytes=MIB) == "UNAVAILABLE"
     assert [volume.name for volume in api.list_items("volumes")] == ["db"]
     assert any("audit" in cause for cause in cluster.get_status()["causes"])
+    # A running export renews its access with the same request, and outlasts only this answer.
+    export = cluster.run_command("snapshot", "export", "db@monday", "-", check=False)
+    assert_failure(export, "this attempt was not run")

@@ -206,8 +206,10 @@ void ControlServer::handle_audit_result(ConnectionId id, const proto::ToManager&
                                                  : PeerIdentity{PeerRole::kAdmin},
                              admin_request)) {
     observer_->handle_message(id, request);
-  } else if (!admin_request.retry_key().empty() || admin_request.issue_clock().is_resent()) {
-    // Any other code would be final, although another attempt of the request can take effect.
+  } else if (!admin_request.retry_key().empty() || admin_request.issue_clock().is_resent() ||
+             admin_request.has_access_snapshots() || admin_request.has_change_import()) {
+    // Any other code would be final, although another attempt of the request can take effect. It
+    // would also end a running export or import, whose renewals repeat its first request.
     send_failure(
         id, request,
         {ErrorCode::kUnavailable,

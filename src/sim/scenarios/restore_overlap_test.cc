@@ -30,5 +30,31 @@ TEST_F(RestoreOverlapTest, FinishDoesNotTakeAnEarlierHandoverForALostMigration) 
   EXPECT_EQ(is_finished, get_volume("v").gateway() == "gateway0");
 }
 
+class RestoreStalledResizeTest : public RestoreEvidenceFixture {
+ protected:
+  RestoreStalledResizeTest() : RestoreEvidenceFixture(/*node_count=*/3) {}
+};
+
+TEST_F(RestoreStalledResizeTest, RevertEndsAlthoughTheMergeFinishesTheResize) {
+  ASSERT_TRUE(create_snapshot("s"));
+  ASSERT_TRUE(write_all_chunks(2));
+  detach_volume("v");
+  NodeHost& node = *list_nodes().back();
+  node.get_process().set_paused(true);
+  ASSERT_FALSE(run_request("resize_volume {{ name: 'v' size_bytes: {} }}", 32 << 20));
+  take_backup_once(
+      [](const auto& record) { return record.has_revert() && !record.is_fence_pending(); });
+  ASSERT_TRUE(execute_request("revert_volumes { names { volume: 'v' snapshot: 's' } }"));
+  world.run_for(10s);
+  node.crash(CrashKind::kKill);
+  mark_backup();
+  start_restore();
+  wait_for_merge();
+  node.start();
+  world.run_for(30s);
+  ASSERT_TRUE(attach_volume("v"));
+  EXPECT_TRUE(verify_export("v", 1));
+}
+
 }  // namespace
 }  // namespace steadydisk::sim
