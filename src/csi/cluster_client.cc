@@ -19,12 +19,14 @@ bool ClusterClient::is_cancelled() const {
 CallResult<proto::AdminReply> ClusterClient::send_request(proto::AdminRequest request) {
   const auto promise = std::make_shared<std::promise<Result<proto::AdminReply>>>();
   std::future<Result<proto::AdminReply>> future = promise->get_future();
-  connection_.loop.post([this, promise, request = std::move(request)]() mutable {
+  auto send = [this, promise, request = std::move(request)]() mutable {
     connection_.client.send_request(
         std::move(request),
         [promise](Result<proto::AdminReply> reply) { promise->set_value(std::move(reply)); },
         [this] { return is_cancelled(); });
-  });
+  };
+  connection_.loop.post(
+      [this, send = std::move(send)]() mutable { connection_.gate.run_or_defer(std::move(send)); });
   return convert_result(future.get());
 }
 

@@ -9,6 +9,7 @@
 
 #include "admin/admin_client.h"
 #include "csi/call_result.h"
+#include "csi/pause_gate.h"
 #include "uring/uring_event_loop.h"
 
 namespace steadydisk::csi {
@@ -24,10 +25,11 @@ struct ClusterConnection {
   // Call on the thread of `event_loop`, which does not run after the connection's destruction.
   ClusterConnection(UringEventLoop& event_loop, Runtime runtime,
                     std::vector<std::string> manager_addresses)
-      : loop(event_loop), client(runtime, std::move(manager_addresses)) {}
+      : loop(event_loop), client(runtime, std::move(manager_addresses)), gate(event_loop) {}
 
   UringEventLoop& loop;
   AdminClient client;
+  PauseGate gate;
 };
 
 // Sends the administrative requests of one gRPC call, from that call's thread. Each method blocks.

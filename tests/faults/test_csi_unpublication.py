@@ -5,7 +5,7 @@ import signal
 import nbd
 import pytest
 
-from known_issues.expectations import STALL_SECONDS, expect_true, fails_sometimes
+from known_issues.expectations import STALL_SECONDS
 from support.cluster import MIB, connect_new_client, wait_until
 from support.csi import BLOCK, MIGRATION, SHARED_BLOCK, Controller, run_controller
 from support.process_cluster import ProcessCluster
@@ -64,7 +64,6 @@ def test_delayed_migration_does_not_follow_the_unpublication(
     assert not cluster.query_json("volume", "show", "vm.0")["standby_gateway"]
 
 
-@fails_sometimes
 def test_paused_controller_drops_its_unread_calls(
         cluster: ProcessCluster, controller: Controller) -> None:
     paused = cluster.stack.enter_context(run_controller(cluster.config_path))
@@ -82,5 +81,4 @@ def test_paused_controller_drops_its_unread_calls(
                                            capacity_range={"required_bytes": MIB}) == "OK",
                    "the expired call has ended")
 
-    expect_true(not any(volume["gateway"] for volume in cluster.query_json("volume", "list")),
-                "an expired call has attached its volume")
+    assert not any(volume["gateway"] for volume in cluster.query_json("volume", "list"))
