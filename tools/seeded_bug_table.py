@@ -231,8 +231,9 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     ],
     "resize_grows_snapshots": [
         Edit("manager/registry/assignment_stream.cc",
-             "snapshot_export.set_size_bytes(snapshot.size_bytes());",
-             "snapshot_export.set_size_bytes(assignment.size_bytes());"),
+             "= make_snapshot_export(snapshot);",
+             "= make_snapshot_export(snapshot); "
+             "assignment.mutable_snapshots()->rbegin()->set_size_bytes(record.size_bytes());"),
     ],
     "revert_skips_last_writes": [
         Edit("replication/transfer/reverter.cc",
@@ -283,7 +284,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     ],
     "unreadable_journal_block_is_fatal": [
         Edit("store/persistence/journal_loader.cc",
-             "kMaxUnreadableBlockCount = 32;", "kMaxUnreadableBlockCount = 0;"),
+             "kMaxConsecutiveUnreadableCount = 32;", "kMaxConsecutiveUnreadableCount = 0;"),
     ],
     "standby_ignores_watch_gap": [
         Edit("catalog/catalog_mirror.cc",
