@@ -43,9 +43,11 @@ class CatalogMerge {
     for (auto entry = volumes_.begin(); entry != volumes_.end();) {
       const VolumeEvidence& evidence = evidence_[entry->first];
       const std::vector<proto::GroupRecord> old_groups = entry->second.groups;
-      const bool is_kept = !was_deleted(entry->second, evidence) &&
-                           merge_volume(entry->second, evidence, unix_seconds, version,
-                                        catalog_.cluster->is_from_backup());
+      const bool was_deleted =
+          has_no_copy(entry->second, evidence) && !is_being_created(entry->second);
+      const bool is_kept =
+          !was_deleted && merge_volume(entry->second, evidence, unix_seconds, version,
+                                       catalog_.cluster->is_from_backup());
       restore_failure_marks(catalog_, old_groups, entry->second.groups);
       entry = is_kept ? std::next(entry) : volumes_.erase(entry);
     }
@@ -203,9 +205,9 @@ class CatalogMerge {
     });
   }
 
-  // Only if no copy remains. Its groups may have moved to any silent node. A gateway that was down
-  // may still list the volume, and so may one to which this catalog has assigned it again.
-  bool was_deleted(const VolumeRecords& records, const VolumeEvidence& evidence) const {
+  // Its groups may have moved to any silent node. A gateway that was down may still list the
+  // volume, and so may one to which this catalog has assigned it again.
+  bool has_no_copy(const VolumeRecords& records, const VolumeEvidence& evidence) const {
     const auto is_node_known = [&](const proto::MemberRecord& voter) {
       return voter.node_id() - 1 < catalog_.nodes.size();
     };
@@ -222,7 +224,7 @@ class CatalogMerge {
              std::ranges::all_of(records.groups,
                                  [](const auto& other) { return other.voters().empty(); });
     };
-    return evidence.replicas.empty() && !is_being_created(records) &&
+    return evidence.replicas.empty() &&
            std::ranges::all_of(catalog_.cluster->silent_node_ids(),
                                [&](uint32_t node_id) { return is_disk_replaced(node_id); }) &&
            std::ranges::all_of(records.groups,
@@ -279,6 +281,10 @@ class CatalogMerge {
         // Only a ready clone ends its copy, so its groups must not be created again.
         if (!bind_origin(volume, volume.origin().volume_id(), origin_epochs_[volume.id()]) &&
             !volume.is_ready()) {
+          if (has_no_copy(entry->second, evidence)) {
+            entry = volumes_.erase(entry);
+            continue;
+          }
           presume_groups_ready(entry->second);
           volume.mutable_incomplete_merge()->set_snapshot_epoch(volume.snapshot_epoch());
         }

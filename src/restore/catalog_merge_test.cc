@@ -146,6 +146,19 @@ TEST_F(CatalogMergeTest, GroupThatHasServedReplacesAnUnusedOne) {
   EXPECT_EQ(merge_group_id(), 20);
 }
 
+// This catalog has placed its group, and has created no member yet.
+TEST_F(CatalogMergeTest, UnstartedCloneOfADeletedSnapshotIsDropped) {
+  proto::VolumeRecord& clone = get_catalog().volumes.front();
+  clone.clear_is_ready();
+  for (const uint32_t node_id : {1, 2, 3, 4}) {
+    add_answer(node_id, "");
+  }
+  ASSERT_EQ(merge_volumes().size(), 1);
+  clone.mutable_origin()->set_volume_id(5);
+  clone.mutable_origin()->set_name("s");
+  EXPECT_EQ(merge_volumes().size(), 0);
+}
+
 TEST_F(CatalogMergeTest, StaleMemberOfAFinishedCloneDoesNotEraseIt) {
   add_answer(4,
              "replicas { group_id: 20 member_id: 24 generation: 1 is_copying: true "
