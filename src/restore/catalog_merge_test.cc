@@ -150,8 +150,8 @@ TEST_F(CatalogMergeTest, GroupThatHasServedReplacesAnUnusedOne) {
 TEST_F(CatalogMergeTest, UnstartedCloneOfADeletedSnapshotIsDropped) {
   proto::VolumeRecord& clone = get_catalog().volumes.front();
   clone.clear_is_ready();
-  for (const uint32_t node_id : {1, 2, 3, 4}) {
-    add_answer(node_id, "");
+  for (const uint32_t node_id : {1, 2, 3, 4, 5, 6}) {
+    add_answer(node_id);
   }
   ASSERT_EQ(merge_volumes().size(), 1);
   clone.mutable_origin()->set_volume_id(5);
