@@ -28,12 +28,20 @@ class WaitingRequestTest : public ManagerTest {
     hosts_[1].process.set_paused(is_paused);
   }
   // Its reply is appended to `failures_`.
-  void start_background_request(const std::string& text) {
+  proto::ToManager start_background_request(const std::string& text) {
     proto::ToManager message;
     proto::AdminRequest& request = *message.mutable_admin_request();
-    ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
     request.set_request_id(++request_count_);
     *request.mutable_issue_clock() = make_latest_clock();
+    background_link_.send(message);
+    world_.run_for(100ms);
+    return message;
+  }
+  void resend_background_request(proto::ToManager message) {
+    proto::CatalogClock& clock = *message.mutable_admin_request()->mutable_issue_clock();
+    clock.set_leader_time_ns(make_latest_clock().leader_time_ns());
+    clock.set_is_resent(true);
     background_link_.send(message);
     world_.run_for(100ms);
   }
@@ -87,6 +95,19 @@ TEST_F(WaitingRequestTest, ResizeCancelsTheRevert) {
   start_background_request("resize_volume { name: 'v1' size_bytes: 17179869184 }");
   resume_quorum();
   EXPECT_THAT(failures_[1], HasSubstr("has cancelled the revert"));
+}
+
+TEST_F(WaitingRequestTest, ResendOfAnEarlierResizeDoesNotCancelTheRevert) {
+  proto::ToManager resize =
+      start_background_request("resize_volume { name: 'v1' size_bytes: 17179869184 }");
+  resize.mutable_admin_request()->mutable_issue_clock()->set_next_id(get_volume(1).id() + 1);
+  world_.run_for(5s);
+  ASSERT_EQ(failures_.extract(1).mapped(), "");
+  start_waiting_revert();
+  resend_background_request(resize);
+  resume_quorum();
+  EXPECT_EQ(failures_.at(1), "");
+  EXPECT_EQ(failures_.at(2), "");
 }
 
 TEST_F(WaitingRequestTest, TargetOfTheRevertCannotBeDeleted) {

@@ -272,11 +272,18 @@ bool has_later_conflict(const Request& request, const proto::RequestStamp& stamp
           stamp.conflicting_id() >= request.issue_clock().next_id());
 }
 
+bool is_accepted_resend(const Request& request, const proto::RequestStamp& stamp) {
+  return stamp.request_id() == request.request_id() && is_resent_across(request, stamp.id());
+}
+
 // A migration's abort, a gateway's fence, a revert and a regrouping also do this in their tasks.
 void cancel_opposite_changes(const Request& request, const Subject& subject) {
   PendingChanges& changes = *subject.pending_changes;
   // A revert that started now would discard what this request leads to. A promotion is a revert.
-  if ((subject.is_attachment || request.has_resize_volume()) && !request.has_revert_volumes() &&
+  // A revert does not change the size stamp, so it can be later than a resize that is resent.
+  const bool is_new_resize =
+      request.has_resize_volume() && !is_accepted_resend(request, *subject.stamp);
+  if ((subject.is_attachment || is_new_resize) && !request.has_revert_volumes() &&
       request.change_standbys().action() != proto::ChangeStandbys::PROMOTE) {
     changes.cancel_changes(PendingChange::kRevert);
   }
@@ -297,8 +304,7 @@ void cancel_opposite_changes(const Request& request, const Subject& subject) {
 // none, and leaves the stamp, or its repetition would pass for the latest request. A resend keeps
 // the position of its accepted attempt, or it would outdate the requests that were issued since.
 void update_stamp(const Request& request, uint64_t id, proto::RequestStamp& stamp) {
-  if (has_later_conflict(request, stamp) ||
-      (stamp.request_id() == request.request_id() && is_resent_across(request, stamp.id()))) {
+  if (has_later_conflict(request, stamp) || is_accepted_resend(request, stamp)) {
     return;
   }
   if (!has_same_target(request, stamp)) {
