@@ -14,3 +14,5 @@ member of that has answered or the grant is above the record's. One member suffi
 **Tests.** `RestoreReplacedGroupsTest` and `CatalogMergeTest.GroupThatHasServedReplacesAnUnusedOne`.
 
 **Limits.** If no member of the replacement answers, nothing shows that it exists (`SilentReplacementPreventsAnEmptyVolume`, an expected failure).
+Refusing the attach while two nodes are silent was considered, and not built. It would also block every unused volume after an ordinary restore, and the
+leader's own snapshot update would make the abandoned group count as served before its replacement reports.
