@@ -272,11 +272,18 @@ bool has_later_conflict(const Request& request, const proto::RequestStamp& stamp
           stamp.conflicting_id() >= request.issue_clock().next_id());
 }
 
+bool is_accepted_resend(const Request& request, const proto::RequestStamp& stamp) {
+  return stamp.request_id() == request.request_id() && is_resent_across(request, stamp.id());
+}
+
 // A migration's abort, a gateway's fence, a revert and a regrouping also do this in their tasks.
 void cancel_opposite_changes(const Request& request, const Subject& subject) {
   PendingChanges& changes = *subject.pending_changes;
   // A revert that started now would discard what this request leads to. A promotion is a revert.
-  if ((subject.is_attachment || request.has_resize_volume()) && !request.has_revert_volumes() &&
+  // A revert does not change the size stamp, so it can be later than a resize that is resent.
+  const bool is_new_resize =
+      request.has_resize_volume() && !is_accepted_resend(request, *subject.stamp);
+  if ((subject.is_attachment || is_new_resize) && !request.has_revert_volumes() &&
       request.change_standbys().action() != proto::ChangeStandbys::PROMOTE) {
     changes.cancel_changes(PendingChange::kRevert);
   }
@@ -297,8 +304,7 @@ void cancel_opposite_changes(const Request& request, const Subject& subject) {
 // none, and leaves the stamp, or its repetition would pass for the latest request. A resend keeps
 // the position of its accepted attempt, or it would outdate the requests that were issued since.
 void update_stamp(const Request& request, uint64_t id, proto::RequestStamp& stamp) {
-  if (has_later_conflict(request, stamp) ||
-      (stamp.request_id() == request.request_id() && is_resent_across(request, stamp.id()))) {
+  if (has_later_conflict(request, stamp) || is_accepted_resend(request, stamp)) {
     return;
   }
   if (!has_same_target(request, stamp)) {
@@ -307,6 +313,46 @@ void update_stamp(const Request& request, uint64_t id, proto::RequestStamp& stam
   }
   stamp.set_id(id);
   stamp.set_request_id(request.request_id());
+}
+
+bool has_label(const proto::VolumeRecord& record, const proto::VolumeLabel& expected) {
+  const auto label = std::ranges::find(record.labels(), expected.key(), &proto::VolumeLabel::key);
+  return (label != record.labels().end() ? label->value() : "") == expected.value();
+}
+
+// False for a request that asks for an event, such as a revert, since no later one undoes that.
+bool lacks_requested_state(const Request& request, const VolumeState& volume,
+                           const Subject& subject) {
+  const proto::VolumeRecord& record = volume.record;
+  const proto::LimitVolumes& limits = request.limit_volumes();
+  const proto::MigrateVolumes& migration = request.migrate_volumes();
+  switch (request.body_case()) {
+    case Request::kAttachVolumes:
+      return subject.is_volume && record.gateway() != request.attach_volumes().gateway();
+    case Request::kDetachVolumes:
+      return subject.is_volume && request.subject_id() == 0 && !record.gateway().empty();
+    case Request::kFenceGateway:
+      return true;  // Its subjects are what the gateway has now.
+    case Request::kMigrateVolumes:
+      return migration.action() == proto::MigrateVolumes::START
+                 ? migration.gateway() != record.standby_gateway() &&
+                       migration.gateway() != record.gateway()
+                 : !record.standby_gateway().empty();
+    case Request::kSetConsistencyGroup:
+      return record.consistency_group() != request.set_consistency_group().consistency_group();
+    case Request::kLimitVolumes:
+      return (limits.has_iops() && limits.iops() != record.limits().iops()) ||
+             (limits.has_bytes_per_second() &&
+              limits.bytes_per_second() != record.limits().bytes_per_second());
+    case Request::kLabelVolume:
+      return !std::ranges::all_of(request.label_volume().labels(),
+                                  std::bind_front(has_label, std::cref(record)));
+    case Request::kShareSnapshots:
+      return volume.snapshots.at(subject.name.substr(record.name().size() + 1)).is_shared() !=
+             request.share_snapshots().is_shared();
+    default:
+      return false;
+  }
 }
 
 }  // namespace
@@ -400,9 +446,12 @@ bool has_seen_undoing_change(ClusterState& state, const Request& request, uint64
   return std::ranges::any_of(
       SubjectResolver(state, answered, describe_request(answered)).take_subjects(),
       [&](const Subject& subject) {
-        return !subject.is_newer && subject.stamp != nullptr &&
-               has_later_conflict(answered, *subject.stamp) &&
-               subject.stamp->id() < request.issue_clock().next_id();
+        return (subject.is_volume || subject.snapshot_id != 0) && !subject.is_newer &&
+               subject.stamp != nullptr && has_later_conflict(answered, *subject.stamp) &&
+               subject.stamp->id() < request.issue_clock().next_id() &&
+               lacks_requested_state(
+                   request, *state.find_volume(subject.name.substr(0, subject.name.find('@'))),
+                   subject);
       });
 }
 
