@@ -271,9 +271,8 @@ Result<uint64_t> delete_unused_packs(ObjectStore& store, const JobId& job,
   }
   const auto garbage =
       check_listing(*lineage, job, options.expected)
-          .and_then([&] {
-            return list_garbage(*lineage, options.first_job_number, removed_job_numbers);
-          })
+          .and_then(
+              [&] { return list_garbage(*lineage, options.first_job_number, removed_job_numbers); })
           .and_then([&](auto objects) {
             return options.confirm_removal().map([&] { return std::move(objects); });
           });

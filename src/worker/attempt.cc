@@ -54,7 +54,8 @@ bool is_emptied(const Attempt& attempt) {
   const auto& lineages = attempt.assignment.lineages();
   const auto oldest = std::ranges::min_element(
       lineages, {}, [](const auto& entry) { return get_oldest_expected_job(entry.second); });
-  if (oldest == lineages.end() || !is_lineage_erased(attempt.store, oldest->first, oldest->second)) {
+  if (oldest == lineages.end() ||
+      !is_lineage_erased(attempt.store, oldest->first, oldest->second)) {
     return false;
   }
   const auto lineage = repository::Lineage::load_lineage(attempt.store, oldest->first);
@@ -141,7 +142,8 @@ void report_highest_job_numbers(Attempt& attempt) {
   }
 }
 
-// A prune's damage is evident from a listing, or has a mark. Another cluster's readers write nothing.
+// A prune's damage is evident from a listing, or has a mark. Another cluster's readers write
+// nothing.
 void mark_damage(Attempt& attempt) {
   if (attempt.get_job().has_prune()) {
     return;

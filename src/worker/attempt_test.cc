@@ -51,7 +51,8 @@ class AttemptTest : public testing::Test {
     for (proto::JobVolume& volume : *assignment_.mutable_job()->mutable_volumes()) {
       volume.set_job_number(next_job_number_++);
     }
-    Attempt attempt{assignment_, store_, progress_, [](ClusterAction) { return Result<>(); }, unix_seconds_};
+    Attempt attempt{assignment_, store_, progress_, [](ClusterAction) { return Result<>(); },
+                    unix_seconds_};
     if (const Result<> status = run_job(attempt); !status) {
       set_job_error(attempt.result, status.error());
     }
@@ -590,7 +591,8 @@ TEST_F(AttemptTest, FullBucketLosesOnlyTheUnusedPacksBeforeItsTombstone) {
 
 TEST_F(AttemptTest, ScheduleUnderALockPrunesOnceItsOldestLockHasLongEnded) {
   constexpr uint64_t kLockEnd = 5000;
-  std::erase_if(store_.objects, [](const auto& item) { return item.first.starts_with("lineages"); });
+  std::erase_if(store_.objects,
+                [](const auto& item) { return item.first.starts_with("lineages"); });
   for (const uint32_t number : {1, 2, 3}) {
     repository::Manifest manifest{repository::make_request({lineage_, number}, 0, 2).header, {{}}};
     manifest.header.snapshot.schedule = number == 1 ? "" : "frequent";
@@ -635,7 +637,8 @@ TEST_F(AttemptTest, InitializationNoticesAnEmptyingThatANewVolumeHasFollowed) {
   const std::string peer = make_lineage_name("log", 1, 2);
   (*assignment_.mutable_lineages())[peer].add_backup_job_numbers(5);
   ASSERT_TRUE(index_lineage(store_, lineage_));
-  std::erase_if(store_.objects, [](const auto& item) { return item.first.starts_with("lineages"); });
+  std::erase_if(store_.objects,
+                [](const auto& item) { return item.first.starts_with("lineages"); });
   ASSERT_TRUE(write_image(store_, repository::make_request({peer, 5}, 0, 2), {}, {9, 5}));
   EXPECT_FALSE(run_attempt().has_created_marker());  // Only one volume has lost its backups.
   std::erase_if(store_.objects, [](const auto& item) { return item.first.starts_with("index"); });

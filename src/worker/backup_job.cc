@@ -192,8 +192,8 @@ Result<> index_backups(Attempt& attempt) {
         code == ErrorCode::kFenced) {
       return indexed;
     }
-    attempt.add_warning(fmt::format("cannot index the backup of '{}': {}", volume.name(),
-                                    indexed.error().message));
+    attempt.add_warning(
+        fmt::format("cannot index the backup of '{}': {}", volume.name(), indexed.error().message));
   }
   return {};
 }

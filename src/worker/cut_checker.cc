@@ -42,7 +42,8 @@ Result<> CutChecker::check_member(const repository::JobId& member) {
     }
     lineages_.emplace(member.lineage, std::move(*lineage));
   }
-  return lineages_.at(member.lineage).read_complete_manifest(member.number)
+  return lineages_.at(member.lineage)
+      .read_complete_manifest(member.number)
       .and_then([&](const auto&) { return has_damage_mark(*store_, member); })
       .and_then([&](bool is_damaged) {
         return is_damaged ? make_error(ErrorCode::kCorruption, "backup={} is damaged",

@@ -17,8 +17,8 @@ class CutChecker {
   explicit CutChecker(repository::ObjectStore& store) : store_(&store) {}
 
   // The job number of the first of the usable `backups` that has no other member, or whose other
-  // members are all intact. If it lacks volumes of its group, also that of the first such backup that
-  // has all. Blocks.
+  // members are all intact. If it lacks volumes of its group, also that of the first such backup
+  // that has all. Blocks.
   Result<std::set<uint64_t>> find_restorable_backups(
       std::span<const repository::BackupHeader> backups);
 

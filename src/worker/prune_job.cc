@@ -303,8 +303,7 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
     return tl::unexpected(expected.error());
   }
   repository::PruneOptions options{
-      *expected,
-      attempt.get_lineage_state(volume.lineage()).first_tracked_job_number(),
+      *expected, attempt.get_lineage_state(volume.lineage()).first_tracked_job_number(),
       has_only_ids(attempt.get_job().prune()), [&] { return attempt.check_not_cancelled(); }};
   std::ranges::copy(removal.listed_jobs.backup_numbers,
                     std::back_inserter(options.expected.backup_numbers));
@@ -314,14 +313,16 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
     return repository::prune_lineage(attempt.store, {volume.lineage(), volume.job_number()},
                                      removal.job_numbers, attempt.start_unix_seconds, options)
         .and_then([&](repository::PruneSummary summary) {
-          return add_confirmations(attempt, volume, summary).and_then([&] {
-            return delete_damage_marks(attempt.store, volume.lineage(), summary.pruned_jobs);
-          }).map([&] {
-            proto::JobTotals& totals = *attempt.result.mutable_totals();
-            totals.set_backup_count(totals.backup_count() + removal.job_numbers.size());
-            commit_ids.merge(summary.group_commit_ids);
-            report_summary(attempt, volume, summary);
-          });
+          return add_confirmations(attempt, volume, summary)
+              .and_then([&] {
+                return delete_damage_marks(attempt.store, volume.lineage(), summary.pruned_jobs);
+              })
+              .map([&] {
+                proto::JobTotals& totals = *attempt.result.mutable_totals();
+                totals.set_backup_count(totals.backup_count() + removal.job_numbers.size());
+                commit_ids.merge(summary.group_commit_ids);
+                report_summary(attempt, volume, summary);
+              });
         });
   };
   const proto::Repository& location = attempt.assignment.repository();

@@ -292,9 +292,8 @@ Result<> cancel_jobs(const AdminContext& context, uint64_t batch_id, proto::Admi
   if (batch_id == 0) {
     return make_error(ErrorCode::kInvalidArgument, "batch_id=0 names no batch");
   }
-  cancel_selected_jobs(*context.jobs, [&](const proto::JobRecord& record) {
-    return record.batch_id() == batch_id;
-  });
+  cancel_selected_jobs(
+      *context.jobs, [&](const proto::JobRecord& record) { return record.batch_id() == batch_id; });
   return fill_job_listing(context, batch_id, reply);
 }
 
