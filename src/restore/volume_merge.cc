@@ -153,6 +153,7 @@ proto::SnapshotRecord& add_snapshot(VolumeRecords& records, const VolumeEvidence
           snapshot.set_id(known.id());
           snapshot.set_identity(known.identity());
           snapshot.set_created_unix_seconds(known.created_unix_seconds());
+          snapshot.set_recovered_cut_identity(known.cut_identity());
         }
       }
     }

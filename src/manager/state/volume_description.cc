@@ -5,11 +5,13 @@
 #include <ranges>
 #include <vector>
 
+#include "manager/state/snapshot_cuts.h"
+
 namespace steadydisk {
 namespace {
 
 constexpr FormatVersion kDescriptionVersion = 5;
-// Each takes about 110 bytes of every update. The older ones are in the catalog's backup.
+// Each takes about 145 bytes of every update. The older ones are in the catalog's backup.
 constexpr size_t kMaxDescribedSnapshotCount = 128;
 
 }  // namespace
@@ -58,6 +60,7 @@ proto::SnapshotExport make_snapshot_export(const proto::SnapshotRecord& snapshot
   snapshot_export.set_id(snapshot.id());
   snapshot_export.set_identity(snapshot.identity());
   snapshot_export.set_created_unix_seconds(snapshot.created_unix_seconds());
+  snapshot_export.set_cut_identity(get_cut_identity(snapshot));
   return snapshot_export;
 }
 

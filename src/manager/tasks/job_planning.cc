@@ -8,8 +8,8 @@
 #include "control/job_description.h"
 #include "control/standby_rules.h"
 #include "manager/state/names.h"
+#include "manager/state/snapshot_cuts.h"
 #include "manager/tasks/listing.h"
-#include "manager/tasks/snapshot_cuts.h"
 
 namespace steadydisk {
 namespace {

@@ -10,9 +10,9 @@
 #include "manager/state/export_names.h"
 #include "manager/state/group_health.h"
 #include "manager/state/names.h"
+#include "manager/state/snapshot_cuts.h"
 #include "manager/state/volume_copy.h"
 #include "manager/tasks/request_order.h"
-#include "manager/tasks/snapshot_cuts.h"
 
 namespace steadydisk {
 namespace {

@@ -9,10 +9,10 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/node_space.h"
+#include "manager/state/snapshot_cuts.h"
 #include "manager/state/volume_copy.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/listing.h"
-#include "manager/tasks/snapshot_cuts.h"
 
 namespace steadydisk {
 namespace {

@@ -8,10 +8,10 @@
 #include "manager/jobs/job_rules.h"
 #include "manager/state/names.h"
 #include "manager/state/rollback_evidence.h"
+#include "manager/state/snapshot_cuts.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/request_ledger.h"
 #include "manager/tasks/request_order.h"
-#include "manager/tasks/snapshot_cuts.h"
 #include "manager/tasks/snapshot_protection.h"
 
 namespace steadydisk {

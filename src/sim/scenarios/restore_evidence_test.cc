@@ -902,6 +902,21 @@ TEST_F(RestoreEvidenceTest, TwoRestoresOfOneBackupRepeatNoSnapshotIdentity) {
   EXPECT_EQ(identities.size(), 2);
 }
 
+TEST_F(RestoreEvidenceTest, SnapshotKeepsItsCutIdentityThroughTwoRestores) {
+  const auto get_cut_identity = [&] {
+    return execute_request("list_snapshots {}").value().snapshots(0).cut_identity();
+  };
+  take_backup();
+  ASSERT_TRUE(create_snapshot("s"));
+  const std::string cut_identity = get_cut_identity();
+  ASSERT_NE(cut_identity, "");
+  for (int count = 0; count < 2; ++count) {
+    world.run_for(1s);
+    restore_backup();
+    EXPECT_EQ(get_cut_identity(), cut_identity);
+  }
+}
+
 TEST_F(RestoreEvidenceTest, AttachedVolumeKeepsItsNewLimit) {
   ASSERT_TRUE(execute_request("limit_volumes { names: 'v' iops: 100 }"));
   take_backup();

@@ -16,6 +16,9 @@ inline bool is_recovered_snapshot(const proto::SnapshotRecord& snapshot) {
 // Identifies the snapshot's cut in every cluster, or is empty if the cut is unknown. A cut_id
 // repeats in other clusters, but a request id is random.
 inline std::string get_cut_identity(const proto::SnapshotRecord& snapshot) {
+  if (!snapshot.recovered_cut_identity().empty()) {
+    return snapshot.recovered_cut_identity();
+  }
   return snapshot.imported_cut_identity().empty() && snapshot.cut_id() != 0
              ? fmt::format("{:016x}{:016x}", snapshot.create_request_id(), snapshot.cut_id())
              : snapshot.imported_cut_identity();
