@@ -11,6 +11,7 @@
 #include "repository/image_fixture.h"
 #include "repository/memory_store_fake.h"
 #include "repository/prune.h"
+#include "simio/expected_failure.h"
 #include "worker/backup_index.h"
 #include "worker/damage_marks.h"
 #include "worker/lineage_index.h"
@@ -500,6 +501,21 @@ TEST_F(AttemptTest, IndexedBackupThatEveryListingOmitsStopsPrunesAndListings) {
   assign_prune(proto::JobAssignment::SELECT);
   EXPECT_EQ(run_attempt().error(), "");
   EXPECT_EQ(list_shard().page().backups_size(), 4);
+}
+
+// The fixture's backups have no index, like those of release 0.3.0.
+TEST_F(AttemptTest, PruneKeepsAnUnlistedBackupWithoutAnyRecord) {
+  store_.is_unlisted = [&](const std::string& key) { return key == get_manifest_key(2); };
+  assign_prune(proto::JobAssignment::SELECT);
+  run_attempt();
+  store_.is_unlisted = nullptr;
+  run_expected_failure([&] { EXPECT_TRUE(repository::restore_image(store_, {lineage_, 2})); });
+}
+
+TEST_F(AttemptTest, ListingNoticesAnUnlistedLineageWithoutAnyRecord) {
+  store_.is_unlisted = [](const std::string& key) { return key.starts_with("lineages/"); };
+  const proto::JobResult result = list_shard();
+  run_expected_failure([&] { EXPECT_NE(result.error(), ""); });
 }
 
 TEST_F(AttemptTest, IndexKeepsMoreBackupsThanTheCatalogAndStopsAnOlderJob) {
