@@ -16,4 +16,4 @@ return to three copies of the data.
 
 **Test.** `JobTest.ExpiredBaseIsDeletedOnceALaterBackupReplacesIt`.
 
-**Limit.** After a change of leader during a run's backups, its former bases stay until the next run.
+**Limit.** After a change of leader during a run's backups, its former bases stayed until the next run, until [a later fix](bug-failover-keeps-replaced-base.md).

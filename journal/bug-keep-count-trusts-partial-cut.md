@@ -12,4 +12,4 @@ commit has as many members as the group had.
 
 **Tests.** `AttemptTest.KeepCountRetainsAWholeCutBehindACommitWithoutItsReusedMember`, and `test_keep_count_retains_a_cut_after_the_loss_of_a_reused_member`.
 
-**Cost.** A volume keeps at most two backups beyond the count.
+**Cost.** A volume keeps further backups beyond the count.

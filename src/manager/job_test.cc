@@ -242,6 +242,31 @@ TEST_F(ImportJobTest, RestoreDoesNotResumeAnImportOutsideItsConsistencyGroup) {
               HasSubstr("is not in consistency group 'db'"));
 }
 
+TEST_F(ImportJobTest, GroupSizeOfAnImportedSnapshotOmitsOnlyTheLaterVolumesWithoutAnImport) {
+  ASSERT_EQ(get_failure("create_volumes { names: 'first' size_bytes: 1073741824 "
+                        "consistency_group: 'g' }"),
+            "");
+  const uint64_t grant =
+      run_request(fmt::format("change_import {{ volume: 'first' {} created_unix_seconds: 1 "
+                              "cut_identity: 'cut' }}",
+                              kStream))
+          .import_state()
+          .grant();
+  for (const std::string& request :
+       {fmt::format("change_import {{ action: START_WRITES volume: 'first' grant: {} }}", grant),
+        fmt::format("create_snapshots {{ names {{ volume: 'first' snapshot: 's' }} "
+                    "import_grant: {} }}",
+                    grant),
+        fmt::format("create_volumes {{ names: 'second' size_bytes: 1073741824 "
+                    "consistency_group: 'g' first_import {{ {} }} }}",
+                    kStream),
+        std::string("create_volumes { names: 'third' size_bytes: 4096 consistency_group: 'g' }")}) {
+    ASSERT_EQ(get_failure(request), "");
+  }
+  start_backups("snapshots { volume: 'first' snapshot: 's' }");
+  EXPECT_EQ(wait_for_attempt().second.backup().group_volume_count(), 2);
+}
+
 TEST_F(ImportJobTest, ImportWaitsForTheCreationOfItsVolume) {
   groups_.is_commit_paused = true;
   start_request(format_creation());
@@ -850,6 +875,23 @@ TEST_F(JobTest, ExpiredBaseIsDeletedOnceALaterBackupReplacesIt) {
   world_.run_for(10s);
 
   EXPECT_THAT(list_scheduled_snapshots(), ElementsAre(volume.snapshot()));
+}
+
+TEST_F(JobTest, NewLeaderDeletesAnExpiredBaseOnceALaterBackupReplacesIt) {
+  set_schedule("s", 300, 2);
+  worker_.finish_attempt(wait_for_attempt().first);
+  finish_removal(wait_for_assignment());
+  const auto [attempt_id, increment] = wait_for_attempt();
+  world_.run_for(5s);
+  restart_manager();
+  world_.run_for(5s);
+  worker_.finish_attempt(attempt_id);
+  world_.run_for(10s);
+
+  const proto::AdminReply reply = run_request("list_snapshots { volume: 'v0' }");
+  EXPECT_EQ(std::ranges::count(reply.snapshots(), increment.volumes(0).base_snapshot(),
+                               &proto::SnapshotInfo::name),
+            0);
 }
 
 TEST_F(JobTest, RepeatedRunDoesNotBackASnapshotUpAgain) {

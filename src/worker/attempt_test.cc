@@ -93,10 +93,35 @@ class AttemptTest : public testing::Test {
     next_job_number_ = job_number;
     return run_attempt();
   }
+  // A backup of the snapshot `epoch` of a group with two volumes.
+  void write_member(const repository::JobId& id, uint64_t epoch, const std::string& commit_id,
+                    uint64_t base_number = 0) {
+    auto request = repository::make_request(id, base_number, 2);
+    request.header.snapshot.epoch = epoch;
+    request.header.snapshot.identity = std::to_string(epoch);
+    request.header.snapshot.cut_identity = fmt::format("cut{}", epoch);
+    request.header.snapshot.group_volume_count = 2;
+    request.header.group_commit_id = commit_id;
+    ASSERT_TRUE(write_image(store_, request, base_number == 0 ? Image() : Image{9, 9}, {9, 9}));
+  }
+  void write_cut(uint64_t number, uint64_t base_number = 0) {
+    const repository::GroupCommit commit{std::to_string(number),
+                                         {{lineage_, number}, {peer_, number}}};
+    for (const repository::JobId& member : commit.members) {
+      write_member(member, number, commit.id, base_number);
+    }
+    ASSERT_TRUE(repository::commit_group(store_, commit));
+  }
+  std::vector<uint64_t> select_beyond_newest() {
+    assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
+    const auto numbers = run_attempt().prune_selection().lineages().at(lineage_).numbers();
+    return {numbers.begin(), numbers.end()};
+  }
   proto::LineageState& get_state() { return (*assignment_.mutable_lineages())[lineage_]; }
   std::string get_manifest_key(uint64_t number) { return format_object_key({{lineage_, number}}); }
 
   const std::string lineage_ = make_lineage_name("disk", 1, 1);
+  const std::string peer_ = make_lineage_name("log", 1, 2);
   repository::MemoryStore store_;
   proto::JobAssignment assignment_;
   AttemptProgress progress_;
@@ -548,7 +573,7 @@ TEST_F(AttemptTest, KeepCountRetainsAWholeCutBehindACommitWithoutItsReusedMember
     for (const repository::JobId& member : commit.members) {
       auto request = repository::make_request(member, 0, 2);
       request.header.snapshot.epoch = member.number;
-      request.header.snapshot.cut_identity = "cut";
+      request.header.snapshot.cut_identity = "cut" + commit.id;
       request.header.snapshot.group_volume_count = 2;
       request.header.group_commit_id = commit.id;
       ASSERT_TRUE(write_image(store_, request, {}, {9, 9}));
@@ -569,6 +594,46 @@ TEST_F(AttemptTest, KeepCountRetainsAWholeCutBehindACommitWithoutItsReusedMember
   ASSERT_TRUE(mark_damaged_backups(store_, peer, {4}));
   EXPECT_THAT(run_attempt().prune_selection().lineages().at(lineage_).numbers(),
               ElementsAre(1, 2, 3, 4, 5));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsTheCommittedCopyOfARepeatedBackup) {
+  write_cut(4);
+  write_member({lineage_, 5}, 4, "");
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsACutWhoseOtherMemberHasOnlyALaterCopy) {
+  write_cut(4);
+  write_member({peer_, 5}, 4, "");
+  write_cut(6);
+  ASSERT_TRUE(repository::prune_lineage(store_, {peer_, 7}, {4, 6}, 0));
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsAnUncommittedCopyThatCompletesACut) {
+  write_cut(4);
+  write_member({lineage_, 5}, 4, "");
+  write_cut(6);
+  ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 7}, {4}, 0));
+  ASSERT_TRUE(repository::prune_lineage(store_, {peer_, 7}, {6}, 0));
+  write_member({lineage_, 8}, 8, "");
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsACommitBehindACutOfSeparateBackups) {
+  write_cut(4);
+  write_member({lineage_, 5}, 5, "");
+  write_member({peer_, 5}, 5, "");
+  write_member({lineage_, 6}, 6, "");
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsACutBehindAMemberThatHasInheritedDamage) {
+  write_cut(4);
+  write_cut(5, 4);
+  write_cut(6, 5);
+  ASSERT_TRUE(mark_damaged_backups(store_, peer_, {5}));
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3, 5));
 }
 
 TEST_F(AttemptTest, DamageOutlastsTheCatalogUntilItsBackupIsPruned) {

@@ -5,8 +5,6 @@
 #include <map>
 #include <vector>
 
-#include "worker/repository_access.h"
-
 namespace steadydisk::worker {
 namespace {
 
@@ -59,12 +57,6 @@ Result<std::set<uint64_t>> list_damaged_backups(ObjectStore& store, const std::s
       numbers.insert(number);
     }
     return numbers;
-  });
-}
-
-Result<bool> has_damage_mark(ObjectStore& store, const repository::JobId& id) {
-  return read_index_object(store, make_mark_key(id), 1).map([](const auto& first_byte) {
-    return first_byte.has_value();
   });
 }
 

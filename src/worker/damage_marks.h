@@ -16,7 +16,6 @@ Result<> mark_damaged_backups(repository::ObjectStore& store, const std::string&
                               const std::set<uint64_t>& job_numbers);
 Result<std::set<uint64_t>> list_damaged_backups(repository::ObjectStore& store,
                                                 const std::string& lineage);
-Result<bool> has_damage_mark(repository::ObjectStore& store, const repository::JobId& id);
 // Skips the locked ones.
 Result<> delete_damage_marks(repository::ObjectStore& store, const std::string& lineage,
                              const IntervalSet& job_numbers);

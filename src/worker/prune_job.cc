@@ -74,7 +74,7 @@ Result<> add_missing_jobs(const Attempt& attempt, const proto::JobVolume& volume
   });
 }
 
-// A keep count retains the newest backup whose whole cut can be restored. That is at most two
+// A keep count retains the newest backup whose whole cut can be restored. That is at most three
 // additional backups, so members that were pruned on purpose make none accumulate.
 Result<std::set<uint64_t>> find_retained_backups(const proto::Job& job,
                                                  const proto::LineageState& state,

@@ -27,23 +27,6 @@ bool is_newer_than_request(const repository::JobId& id, const proto::LineageStat
          });
 }
 
-// The corrupt backups, and the increments that may have inherited their damage.
-std::set<uint64_t> list_suspect_backups(const BackupListing& listing,
-                                        const proto::LineageState& state) {
-  std::set<uint64_t> numbers(state.corrupt_job_numbers().begin(),
-                             state.corrupt_job_numbers().end());
-  std::set<std::string> identities;  // Whose latest backup is suspect.
-  for (const BackupHeader& header : listing.backups) {
-    if (numbers.contains(header.id.number) || identities.contains(header.base_identity)) {
-      numbers.insert(header.id.number);
-      identities.insert(header.snapshot.identity);
-    } else {
-      identities.erase(header.snapshot.identity);
-    }
-  }
-  return numbers;
-}
-
 bool is_foreign(const proto::Job& job, const BackupHeader& header) {
   return !job.schedule().empty() && header.snapshot.schedule != job.schedule();
 }
@@ -53,6 +36,7 @@ std::vector<BackupHeader> list_expired_backups(const proto::Job& job,
                                                const proto::LineageState& state,
                                                const BackupListing& listing) {
   std::vector<BackupHeader> kept = list_counted_backups(job, state, listing);
+  remove_duplicates(kept);
   if (!job.prune().has_keep_count() || kept.size() < job.prune().keep_count()) {
     return {};
   }
@@ -68,17 +52,30 @@ std::vector<BackupHeader> list_expired_backups(const proto::Job& job,
 
 }  // namespace
 
+std::set<uint64_t> list_suspect_backups(const BackupListing& listing, std::set<uint64_t> numbers) {
+  std::set<std::string> identities;  // Whose latest backup is suspect.
+  for (const BackupHeader& header : listing.backups) {
+    if (numbers.contains(header.id.number) || identities.contains(header.base_identity)) {
+      numbers.insert(header.id.number);
+      identities.insert(header.snapshot.identity);
+    } else {
+      identities.erase(header.snapshot.identity);
+    }
+  }
+  return numbers;
+}
+
 std::vector<BackupHeader> list_counted_backups(const proto::Job& job,
                                                const proto::LineageState& state,
                                                const BackupListing& listing) {
   std::vector<BackupHeader> counted = listing.backups;
-  std::set<uint64_t> suspect_numbers = list_suspect_backups(listing, state);
+  std::set<uint64_t> suspect_numbers = list_suspect_backups(
+      listing, {state.corrupt_job_numbers().begin(), state.corrupt_job_numbers().end()});
   suspect_numbers.insert(state.uncounted_job_numbers().begin(),
                          state.uncounted_job_numbers().end());
   std::erase_if(counted, [&](const BackupHeader& header) {
     return is_foreign(job, header) || suspect_numbers.contains(header.id.number);
   });
-  remove_duplicates(counted);
   std::ranges::sort(counted, std::greater(), get_age_key);
   return counted;
 }

@@ -13,7 +13,12 @@ namespace steadydisk::worker {
 repository::BackupListing omit_newer_backups(repository::BackupListing listing,
                                              const proto::LineageState& state);
 
-// The backups that the keep count of `job` counts, newest first.
+// Adds to the corrupt `numbers` the increments in one lineage's `listing` that may have inherited
+// their damage.
+std::set<uint64_t> list_suspect_backups(const repository::BackupListing& listing,
+                                        std::set<uint64_t> numbers);
+
+// The backups that the keep count of `job` counts, newest first. Those of one snapshot count once.
 std::vector<repository::BackupHeader> list_counted_backups(
     const proto::Job& job, const proto::LineageState& state,
     const repository::BackupListing& listing);

@@ -33,6 +33,7 @@ class AdminService {
     scheduler_.load_schedules(contents.schedules);
     holds_.load_holds();
     dispatcher_.load_records(contents);
+    scheduler_.find_expired_bases();
     standby_driver_.schedule_step();
   }
   const RequestLedger& get_ledger() const { return ledger_; }

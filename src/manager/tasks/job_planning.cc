@@ -64,13 +64,22 @@ Result<> check_group_complete(ClusterState& state, const std::string& group,
   return {};
 }
 
+bool may_have_imported(const VolumeState& volume) {
+  const proto::VolumeRecord& record = volume.record;
+  return record.has_import_state() || record.has_standby_import() || record.takeover_epoch() != 0 ||
+         std::ranges::any_of(volume.snapshots, [](const auto& entry) {
+           return !entry.second.imported_cut_identity().empty();
+         });
+}
+
 // Omits the volumes that have joined since the snapshot. The members import a cut one by one, so
-// the ids prove nothing for an imported snapshot.
+// the ids prove nothing if both the snapshot and the volume are imported.
 size_t count_group_volumes(ClusterState& state, const std::string& group,
                            const proto::SnapshotRecord& snapshot) {
   return std::ranges::count_if(state.list_consistency_group(group), [&](const VolumeState* volume) {
-    return !snapshot.imported_cut_identity().empty() || is_recovered_snapshot(snapshot) ||
-           has_joined_before(*volume, snapshot) || volume->snapshots.contains(snapshot.name());
+    return is_recovered_snapshot(snapshot) || has_joined_before(*volume, snapshot) ||
+           volume->snapshots.contains(snapshot.name()) ||
+           (!snapshot.imported_cut_identity().empty() && may_have_imported(*volume));
   });
 }
 

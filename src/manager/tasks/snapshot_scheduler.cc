@@ -166,6 +166,21 @@ void SnapshotScheduler::load_schedules(const std::vector<proto::Schedule>& sched
   timer_.start(kCheckInterval, [this] { check_schedules(); });
 }
 
+void SnapshotScheduler::find_expired_bases() {
+  for (auto& [name, entry] : entries_) {
+    if (entry.record.repository().empty() || entry.record.is_retention_paused()) {
+      continue;
+    }
+    for (const VolumeState* volume : list_scheduled_volumes(context_, entry.record)) {
+      for (const proto::SnapshotRecord* snapshot : list_expired_snapshots(entry.record, *volume)) {
+        if (context_.jobs->repositories.is_base_snapshot(*snapshot)) {
+          entry.expired_bases.emplace(volume->record.id(), snapshot->name());
+        }
+      }
+    }
+  }
+}
+
 Result<> SnapshotScheduler::change_schedules(const proto::AdminRequest& admin_request,
                                              proto::AdminReply& reply) {
   const proto::ChangeSchedules& request = admin_request.change_schedules();
@@ -480,7 +495,7 @@ void SnapshotScheduler::delete_replaced_bases(Entry& entry) {
       return true;
     }
     const bool is_released =
-        !context_.jobs->repositories.is_base_snapshot(*snapshot) &&
+        is_record_confirmed(*volume) && !context_.jobs->repositories.is_base_snapshot(*snapshot) &&
         check_snapshot_deletable(context_, *volume, *snapshot, /*ignores_readers=*/false);
     if (is_released && is_snapshot_expired(*volume, *snapshot)) {
       add_name(*volume, snapshot->name(), selection);

@@ -26,6 +26,8 @@ class SnapshotScheduler {
   SnapshotScheduler(const AdminContext& context, RequestExecutor executor);
 
   void load_schedules(const std::vector<proto::Schedule>& schedules);
+  // Recovers what the former leader's runs have kept as a base. Needs the lineages' records.
+  void find_expired_bases();
   Result<> change_schedules(const proto::AdminRequest& admin_request, proto::AdminReply& reply);
   const proto::Schedule* find_schedule(const std::string& name) const;
   std::vector<const proto::Schedule*> list_schedules() const;
