@@ -8,6 +8,6 @@
 
 **Fix.** The command fails, and names the upgrade, if the standby advises its own request while none is pending.
 
-**Tests.** The tester's script, which needs two sites and both releases.
+**Tests.** `test_demotion_from_a_snapshot_fails_with_an_old_manager`.
 
 **Cost.** None.

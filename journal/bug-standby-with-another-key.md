@@ -11,3 +11,6 @@
 **Test.** `test_demoted_volume_with_another_key_names_the_remedy`.
 
 **Cost.** None.
+
+**Why it remains.** The demotion's snapshot and the imported blocks share one volume, which has one key. Converting needs a process with both plaintext
+keys and the repository, and a worker must get no key. Replacing the volume would destroy the writes that the demotion keeps.

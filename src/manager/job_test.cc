@@ -7,6 +7,7 @@
 #include "manager/jobs/lineage_tracking.h"
 #include "manager/manager_fixture.h"
 #include "manager/worker_fake.h"
+#include "simio/expected_failure.h"
 #include "worker/retention.h"
 
 namespace steadydisk {
@@ -937,6 +938,21 @@ TEST_F(JobTest, FrequentScheduleNeitherPassesNorStarvesARareOne) {
     worker_.finish_attempt(attempt_id);
   }
   EXPECT_GE(rare_backup_count, 3);
+}
+
+TEST_F(JobTest, RetriedBackupOfARareScheduleIsIncremental) {
+  set_schedule("frequent", 10, 1);
+  set_schedule("rare", 600, 1);
+  for (int failure_count = 0;;) {
+    const auto [attempt_id, job] = wait_for_attempt();
+    const bool is_rare = job.has_backup() && job.schedule() == "rare";
+    if (is_rare && ++failure_count == 6) {
+      run_expected_failure([volume = job.volumes(0)] { EXPECT_NE(volume.base_snapshot(), ""); });
+      return;
+    }
+    worker_.finish_attempt(
+        attempt_id, is_rare ? make_failed_result(ErrorCode::kUnavailable) : proto::JobResult());
+  }
 }
 
 TEST_F(JobTest, SkippedScheduledBackupIsReported) {

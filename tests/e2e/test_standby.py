@@ -403,6 +403,29 @@ def test_promotion_at_a_snapshot_fails_with_an_old_worker(
                    "upgrade the workers")
 
 
+def test_demotion_from_a_snapshot_fails_with_an_old_manager(
+        make_cluster: Callable[[str], Cluster], tmp_path: Path) -> None:
+    a, b = make_cluster("a"), make_cluster("b")
+    run_program(RELEASE_0_3_BINARY, "cluster", "up", a.directory, "--nodes", 3,
+                "--capacity", "64MiB")
+    a.kill_processes("worker-0")
+    a.start_process("worker-0")
+    b.start_cluster(nodes=3, capacity="64MiB")
+    (tmp_path / "offsite").mkdir()
+    for site in (a, b):
+        site.run_command("repository", "add", "offsite", f"file://{tmp_path}/offsite")
+    a.create_attached_volume("db", MIB)
+    back_up_marker(a, "db", "common", b"1")
+    b.run_command("standby", "create", "db", *OFFSITE)
+    promote_and_attach(b, "db")
+    b.run_command("backup", "create", "db@common", *OFFSITE)
+    back_up_marker(b, "db", "promoted", b"2")
+    time.sleep(2)  # The snapshot must be dated before the demotion.
+    a.run_command("volume", "detach", "db", "--force")
+    assert_failure(a.run_command("standby", "demote", "db", *OFFSITE, "--from", "promoted",
+                                 check=False), "upgrade the managers")
+
+
 @pytest.mark.parametrize("write_offset", [0, 28 * MIB])
 def test_first_import_of_a_demoted_volume_counts_its_diverged_blocks(
         make_cluster: Callable[[str], Cluster], tmp_path: Path, write_offset: int) -> None:
