@@ -4,11 +4,15 @@ import os
 import shutil
 import time
 
-from known_issues.backup_steps import GROUP, OFFSITE, create_backup, run_backup_command
+from known_issues.backup_steps import (
+    GROUP, OFFSITE, add_directory_repository, create_backup, run_backup_command,
+    start_with_repository)
 from known_issues.standby_steps import NAMES, MakeCluster, start_sites
-from known_issues.steps import BLOCK_BYTES, attach_volume
+from known_issues.steps import BLOCK_BYTES, attach_volume, run_catalog_restore
+from support.api import ApiClient
 from support.catalog_backup import back_up_catalog
 from support.cluster import MIB, Cluster, assert_failure, wait_until
+from support.process_cluster import ProcessCluster
 
 MAX_LAG = ("--max-lag", "10s")
 
@@ -84,4 +88,22 @@ def test_lost_standby_without_its_name_is_not_demoted(make_cluster: MakeCluster)
     name, = (volume["name"] for volume in target.query_json("volume", "list"))
 
     assert_failure(target.run_command("standby", "demote", name, *OFFSITE, *MAX_LAG, check=False),
+                   "standby create")
+
+
+def test_lost_standby_without_its_group_is_not_demoted(make_cluster: MakeCluster,
+                                                       process_cluster: ProcessCluster) -> None:
+    source, target = make_cluster("first"), process_cluster
+    source.start_cluster(nodes=3, capacity="64MiB")
+    add_directory_repository(source, start_with_repository(target))
+    source.run_command("volume", "create", *NAMES, "--size", MIB, *GROUP)
+    create_backup(source, *GROUP, "first")
+    backup_path = back_up_catalog(target)
+    target.run_command("standby", "create", *GROUP, *OFFSITE, *MAX_LAG)
+    api = ApiClient(target.add_api_daemon(), None)
+    for name in NAMES:  # A volume with labels keeps its name.
+        api.change_volume("LabelVolume", name, request_id=name, labels={"owner": "payments"})
+    run_catalog_restore(target, backup_path)
+
+    assert_failure(target.run_command("standby", "demote", *NAMES, *OFFSITE, *MAX_LAG, check=False),
                    "standby create")

@@ -20,17 +20,20 @@ inline Result<> check_origin_not_lost(const proto::VolumeRecord& record) {
   return {};
 }
 
-// A standby finds its source by name.
+// A standby finds its source by name. A record that a merge has created has no create_request_id,
+// and lacks its consistency group even if it has its name.
 inline Result<> check_standby_name_not_lost(const proto::VolumeRecord& record) {
-  if (!record.is_lost_standby() || record.name() != fmt::format("recovered-{}", record.id())) {
+  const bool may_lack_group = record.create_request_id() == 0 && record.consistency_group().empty();
+  if (!record.is_lost_standby() ||
+      (!may_lack_group && record.name() != fmt::format("recovered-{}", record.id()))) {
     return {};
   }
   return make_error(
       ErrorCode::kFailedPrecondition,
-      "volume '{0}' belonged to a standby that a catalog restore has lost, with its name; delete "
-      "it and run `steadydisk standby create` to follow the source again, or run `steadydisk "
-      "standby remove {0}` to use the present contents, which may be from different snapshots in "
-      "different volumes",
+      "volume '{0}' belonged to a standby that a catalog restore has lost, with its name or "
+      "consistency group; delete it and run `steadydisk standby create` to follow the source "
+      "again, or run `steadydisk standby remove {0}` to use the present contents, which may be "
+      "from different snapshots in different volumes",
       record.name());
 }
 

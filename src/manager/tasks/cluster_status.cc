@@ -372,7 +372,8 @@ class StatusService::StatusBuilder {
       is_degraded_ = true;
       add_cause(
           "a catalog restore has lost the standby of volumes {}; run `standby demote` or "
-          "`standby remove`, or if their names are lost too, delete them and run `standby create`",
+          "`standby remove`, or if their records are lost too, delete them and run `standby "
+          "create`",
           format_name_set(names));
     }
   }
