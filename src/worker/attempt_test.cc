@@ -636,6 +636,23 @@ TEST_F(AttemptTest, KeepCountRetainsACutBehindAMemberThatHasInheritedDamage) {
   EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3, 5));
 }
 
+TEST_F(AttemptTest, DamagedCopyOfASnapshotHidesNoIntactOne) {
+  assignment_.set_cluster_id(1);
+  auto request = repository::make_request({lineage_, 4}, 0, 2);
+  request.header.snapshot.name = "s3";
+  request.header.snapshot.identity = "3";
+  ASSERT_TRUE(write_image(store_, request, {}, {9, 3}));
+  const auto get_pack_key = [&](uint64_t number) {
+    return format_object_key({{lineage_, number}, repository::ObjectKind::kPack});
+  };
+  store_.objects.at(get_pack_key(4)).front() ^= 1;
+  const proto::JobResult result = verify_volume();
+  EXPECT_THAT(result.damaged_backup_ids(), ElementsAre(lineage_ + "/4"));
+  EXPECT_EQ(result.totals().backup_count(), 3);
+  EXPECT_EQ(list_shard().page().backups().at(2).id(), lineage_ + "/3");
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/4"));
+}
+
 TEST_F(AttemptTest, DamageOutlastsTheCatalogUntilItsBackupIsPruned) {
   assignment_.set_cluster_id(1);
   store_.objects.at(format_object_key({{lineage_, 3}, repository::ObjectKind::kPack})).front() ^= 1;

@@ -2,8 +2,14 @@
 
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
+#include <iterator>
 #include <map>
+#include <utility>
 #include <vector>
+
+#include "worker/backup_selection.h"
+#include "worker/retention.h"
 
 namespace steadydisk::worker {
 namespace {
@@ -35,6 +41,31 @@ Result<std::multimap<uint64_t, repository::ObjectId>> list_marks(ObjectStore& st
   });
 }
 
+// `listing` has one lineage. It makes a request only if a snapshot has several backups.
+Result<> remove_damaged_copies(ObjectStore& store, repository::BackupListing& listing) {
+  std::set<std::string> identities;
+  for (const repository::BackupHeader& header : listing.backups) {
+    identities.insert(header.snapshot.identity);
+  }
+  if (identities.size() == listing.backups.size()) {
+    return {};
+  }
+  return list_damaged_backups(store, listing.backups.front().id.lineage)
+      .map([&](std::set<uint64_t> numbers) {
+        numbers = list_suspect_backups(listing, std::move(numbers));
+        std::set<std::string> intact_identities;
+        for (const repository::BackupHeader& header : listing.backups) {
+          if (!numbers.contains(header.id.number)) {
+            intact_identities.insert(header.snapshot.identity);
+          }
+        }
+        std::erase_if(listing.backups, [&](const repository::BackupHeader& header) {
+          return numbers.contains(header.id.number) &&
+                 intact_identities.contains(header.snapshot.identity);
+        });
+      });
+}
+
 }  // namespace
 
 Result<> mark_damaged_backups(ObjectStore& store, const std::string& lineage,
@@ -58,6 +89,24 @@ Result<std::set<uint64_t>> list_damaged_backups(ObjectStore& store, const std::s
     }
     return numbers;
   });
+}
+
+Result<repository::BackupListing> select_intact_copies(ObjectStore& store,
+                                                       repository::BackupListing listing,
+                                                       const proto::BackupSelection& selection) {
+  std::map<std::string, repository::BackupListing> listings;  // By lineage.
+  if (selection.id().empty()) {
+    for (repository::BackupHeader& header : std::exchange(listing.backups, {})) {
+      listings[header.id.lineage].backups.push_back(std::move(header));
+    }
+  }
+  for (auto& [name, part] : listings) {
+    if (const Result<> removed = remove_damaged_copies(store, part); !removed) {
+      return tl::unexpected(removed.error());
+    }
+    std::ranges::move(part.backups, std::back_inserter(listing.backups));
+  }
+  return filter_backups(std::move(listing), selection);
 }
 
 Result<> delete_damage_marks(ObjectStore& store, const std::string& lineage,

@@ -7,6 +7,7 @@
 #include "control/job_description.h"
 #include "worker/attempt.h"
 #include "worker/backup_selection.h"
+#include "worker/damage_marks.h"
 #include "worker/lineage_index.h"
 #include "worker/repository_access.h"
 
@@ -76,8 +77,8 @@ Result<> run_listing(Attempt& attempt) {
         load_indexed_lineages(attempt.store, make_id_prefix(request.selection(), shard),
                               make_marker_predicate(attempt.store))
             .and_then([&](const auto& lineages) { return list_known_backups(attempt, lineages); })
-            .map([&](repository::BackupListing all) {
-              return filter_backups(std::move(all), request.selection());
+            .and_then([&](repository::BackupListing all) {
+              return select_intact_copies(attempt.store, std::move(all), request.selection());
             });
     if (!listing) {
       return tl::unexpected(listing.error());

@@ -7,6 +7,7 @@
 #include "repository/read_ahead_source.h"
 #include "worker/attempt.h"
 #include "worker/backup_selection.h"
+#include "worker/damage_marks.h"
 #include "worker/repository_access.h"
 #include "worker/stream_conversion.h"
 
@@ -35,8 +36,10 @@ Result<BackupReader> open_source(const Attempt& attempt) {
     return !job.identity().empty() && header.snapshot.identity != job.identity();
   };
   return repository::list_backups(*lineages, may_be_unreadable)
-      .and_then([&](repository::BackupListing all_backups) -> Result<BackupReader> {
-        repository::BackupListing listing = filter_backups(std::move(all_backups), source);
+      .and_then([&](repository::BackupListing all_backups) {
+        return select_intact_copies(attempt.store, std::move(all_backups), source);
+      })
+      .and_then([&](repository::BackupListing listing) -> Result<BackupReader> {
         std::erase_if(listing.backups, is_other_snapshot);
         std::erase_if(listing.unusable_backups, [&](const repository::UnusableBackup& backup) {
           return backup.header && is_other_snapshot(*backup.header);

@@ -100,6 +100,19 @@ Result<bool> is_commit_lost(const repository::BackupHeader& header,
   return false;
 }
 
+// Restores and keep counts rely on it once `damaged` is marked.
+void add_previous_copy(const repository::BackupHeader& damaged,
+                       const std::vector<repository::BackupHeader>& copies,
+                       std::vector<repository::BackupHeader>& backups) {
+  const auto previous = std::find_if(copies.rbegin(), copies.rend(), [&](const auto& copy) {
+    return copy.id.lineage == damaged.id.lineage && copy.id.number < damaged.id.number &&
+           copy.snapshot.identity == damaged.snapshot.identity;
+  });
+  if (previous != copies.rend()) {
+    backups.push_back(*previous);
+  }
+}
+
 }  // namespace
 
 // It continues after damage, so that the manager learns of each base that it must not use.
@@ -173,18 +186,20 @@ Result<> run_verification(Attempt& attempt) {
       return handled;
     }
   }
+  const std::vector<repository::BackupHeader> copies = listing.backups;
   remove_duplicates(listing.backups);
   std::map<std::string, std::string> read_errors;  // By lineage.
   Result<> status;
   Result<> unreadable_status;
   for (size_t index = 0; status && index < listing.backups.size(); ++index) {
-    const repository::BackupHeader& header = listing.backups[index];
+    const repository::BackupHeader header = listing.backups[index];
     Result<> verified = read_backup(attempt, header, index, listing.backups.size());
     if (!verified && verified.error().code == ErrorCode::kNotFound) {
       verified = handle_absence(header.id);
     }
     if (!verified && verified.error().code == ErrorCode::kCorruption) {
       record_damage(header.id, verified.error());
+      add_previous_copy(header, copies, listing.backups);
       read_errors[header.id.lineage] += verified.error().message + "\n";
     } else if (!verified && is_pack_unreadable(attempt, verified.error())) {
       read_errors[header.id.lineage] += verified.error().message + "\n";
