@@ -103,8 +103,11 @@ Result<> SnapshotReader::read_records(uint64_t offset, RecordVisitor visitor) {
     if (is_data) {
       return window.read_range({snapshot_.get()}, bytes, visit_record);
     }
-    return base_cursor.visit_data(
-        bytes, [&](Interval trimmed) { return window.read_range({}, trimmed, visit_record); });
+    return base_cursor.visit_data(bytes, [&](Interval trimmed) {
+      // The base can end inside a block, and an encrypted volume imports only whole ones.
+      trimmed.end = std::min(bytes.end, (trimmed.end + kBlockSize - 1) / kBlockSize * kBlockSize);
+      return window.read_range({}, trimmed, visit_record);
+    });
   };
   return visit_ranges(offset, read_range)
       .and_then([&] { return window.finish_requests(); })

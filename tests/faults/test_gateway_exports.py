@@ -267,6 +267,28 @@ def test_increment_omits_the_holes_of_wide_trims(cluster: Cluster) -> None:
             assert handle.pread(BLOCK_BYTES, offset) == bytes(BLOCK_BYTES)
 
 
+def test_encrypted_volume_imports_a_trim_of_the_partial_last_block_of_its_base(
+        cluster: Cluster, make_cluster: Callable[[], Cluster]) -> None:
+    cluster.create_attached_volume("disk", MIB + 512)
+    cluster.write_export("disk", b"a" * (MIB + 512))
+    cluster.run_command("snapshot", "create", "disk@base")
+    cluster.run_command("volume", "resize", "disk", "--size", 2 * MIB)
+    with cluster.open_export("disk") as handle:
+        handle.trim(MIB, MIB)
+    cluster.run_command("snapshot", "create", "disk@next")
+    full, increment = cluster.directory / "full", cluster.directory / "increment"
+    cluster.run_command("snapshot", "export", "disk@base", full)
+    cluster.run_command("snapshot", "export", "disk@next", increment, "--from", "base")
+
+    target = make_cluster()
+    target.start_cluster(nodes=3, capacity="64MiB", tls=True, is_encrypted=True)
+    target.run_command("snapshot", "import", full, "disk")
+    target.run_command("volume", "resize", "disk", "--size", 2 * MIB)
+    target.run_command("snapshot", "import", increment, "disk")
+    target.run_command("volume", "attach", "disk", "--gateway", "gateway-0")
+    target.assert_contents("disk", b"a" * MIB + bytes(MIB))
+
+
 def test_stalled_export_keeps_its_snapshot(process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     cluster.start_cluster(nodes=3, capacity_bytes=128 * MIB)
