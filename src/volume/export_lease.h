@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -57,6 +58,14 @@ class ExportLease {
   // The result replaces record_clean_end(), and may outlive the handle but not the directory. Later
   // exports refuse the plain names until it has been called and destroyed.
   virtual Callback<> defer_clean_end() { return nullptr; }
+
+  // For a client that was admitted by the export's plain name. Reports whether it is the only one
+  // that may use that name again: at once, and then within each change, until the result is
+  // destroyed. With `was_sole_client`, it was so when the gateway's previous process ended.
+  virtual std::shared_ptr<void> subscribe_to_sole_use(bool /*was_sole_client*/,
+                                                      Callback<bool> /*on_change*/) {
+    return nullptr;
+  }
 };
 
 }  // namespace steadydisk

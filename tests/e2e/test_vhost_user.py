@@ -14,6 +14,7 @@ from known_issues.expectations import expect_true, fails_always
 from support.cluster import MIB, REPOSITORY, Cluster, assert_failure, run_program, wait_until
 from support.guest import Guest
 from support.guest_image import GuestImage, build_initramfs, find_kernel
+from support.nbd_client import NbdClient
 
 INIT_SCRIPT = """#!/bin/busybox sh
 /bin/busybox --install -s /bin
@@ -262,7 +263,6 @@ def test_guest_migrates_after_a_restart_that_found_it_paused(
     expect_true(not has_alarm(cluster, "restart the guest"), "the destination refuses the disk")
 
 
-@fails_always
 def test_plain_path_admits_a_guest_that_migrates_back_to_a_restarted_gateway(
         cluster: Cluster, start_guest: StartGuest) -> None:
     source = start_guest(cluster.query_json("volume", "show", "disk")["plain_vhost_user_socket"])
@@ -275,6 +275,30 @@ def test_plain_path_admits_a_guest_that_migrates_back_to_a_restarted_gateway(
 
     warning = cluster.run_command("volume", "migrate", "disk", "--to", "gateway-0").stderr
     expect_true("--forget-clients" not in warning, warning)
+
+
+@pytest.mark.parametrize("event", ["reload", "earlier_client", "client_between_restarts"])
+def test_guest_keeps_its_plain_name_clean_across_restarts_only_as_the_sole_client(
+        cluster: Cluster, start_guest: StartGuest, event: str) -> None:
+    def restart_gateway() -> None:
+        cluster.kill_processes("gateway-0")
+        cluster.start_process("gateway-0")
+
+    guest = start_guest(cluster.query_json("volume", "show", "disk")["plain_vhost_user_socket"])
+    if event == "reload":
+        cluster.reload_gateway()
+    elif event == "client_between_restarts":
+        guest.process.send_signal(signal.SIGSTOP)
+        restart_gateway()
+    other_client = NbdClient(cluster, "disk") if event != "reload" else None
+    restart_gateway()
+    guest.process.send_signal(signal.SIGCONT)
+    guest.run_command("dd if=/dev/vda of=/dev/null count=1 iflag=direct")
+    guest.close()
+    cluster.run_command("volume", "detach", "disk", "--force")
+
+    warning = cluster.run_command("volume", "attach", "disk", "--gateway", "gateway-0").stderr
+    assert ("--forget-clients" in warning) == (other_client is not None)
 
 
 def test_fenced_guest_never_writes_to_a_later_attachment(

@@ -10,6 +10,7 @@ constexpr uint32_t kMagic = 0x31494453;  // "SDI1"
 constexpr size_t kWordBytes = sizeof(uint64_t);
 // Queues on different threads share no cache line.
 constexpr size_t kHeaderBytes = 64;
+constexpr size_t kSoleUseStampOffset = 2 * kWordBytes;
 
 constexpr size_t get_entry_offset(size_t head) { return kHeaderBytes + head * kWordBytes; }
 
@@ -90,6 +91,14 @@ Result<InflightRegion> InflightRegion::open_region(const MemoryMapper& mapper, F
         }
         return InflightRegion(std::move(mapping), header);
       });
+}
+
+uint64_t InflightRegion::load_sole_use_stamp() const {
+  return load_shared<uint64_t>(mapping_->bytes.data() + kSoleUseStampOffset);
+}
+
+void InflightRegion::store_sole_use_stamp(uint64_t gateway_id) const {
+  store_shared<uint64_t>(mapping_->bytes.data() + kSoleUseStampOffset, gateway_id);
 }
 
 Result<InflightLog> InflightRegion::get_log(uint32_t queue_index, uint16_t queue_size) const {

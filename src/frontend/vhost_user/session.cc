@@ -72,6 +72,7 @@ void Session::forget_removed_device() {
   channel_.reset();
   migration_check_.reset();
   flagged_rings_.clear();
+  end_sole_use_stamp();
   settings_ = DeviceSettings(settings_.get_mapper());
   has_owner_ = false;
   has_started_with_channel_ = false;
@@ -220,6 +221,9 @@ Result<> Session::handle_message(Message& message) {
         return {};
       }
       break;
+    case kSetInflightRegion:
+      end_sole_use_stamp();
+      break;
     case kGetInflightRegion:
       return message.parse_payload<InflightDescription>().and_then(
           [this](const InflightDescription& request) { return send_inflight_region(request); });
@@ -239,6 +243,7 @@ Result<> Session::handle_message(Message& message) {
   }
   if (type == kSetInflightRegion) {
     check_inflight_token();
+    start_sole_use_stamp(/*is_reconnection=*/true);
   } else if (type == kSetBackEndChannel) {
     open_channel();
     has_started_with_channel_ = false;
@@ -327,6 +332,29 @@ void Session::check_inflight_token() {
   reopen_export(name);
   if (!export_) {
     log_warning(fmt::format("the device has stopped: its attachment {} has ended", name));
+  }
+}
+
+// A restart makes a plain name unclean, because any client may have used it. The stamp shows the
+// next process that none but this one has. It is cleared before another client is answered.
+void Session::start_sole_use_stamp(bool is_reconnection) {
+  const std::optional<InflightRegion>& region = settings_.get_inflight_region();
+  if (!region || !export_ || !on_clean_end_ || region->get_token() != export_->get_token() ||
+      plain_name_tokens_ != std::vector{export_->get_token()}) {
+    return;
+  }
+  sole_use_subscription_ = export_->subscribe_to_sole_use(
+      is_reconnection && context_.owners.is_previous_gateway(region->load_sole_use_stamp()),
+      [this](bool is_sole_client) {
+        settings_.get_inflight_region()->store_sole_use_stamp(
+            is_sole_client ? context_.owners.get_gateway_id() : 0);
+      });
+}
+
+// Call before this process loses the region, and so could no longer clear its stamp.
+void Session::end_sole_use_stamp() {
+  if (std::exchange(sole_use_subscription_, nullptr)) {
+    settings_.get_inflight_region()->store_sole_use_stamp(0);
   }
 }
 
@@ -588,6 +616,7 @@ void Session::announce_size() {
 }
 
 void Session::close_connection(const Error& error) {
+  end_sole_use_stamp();
   if (!is_closed_by_peer(*socket_) || error.code == ErrorCode::kInvalidArgument) {
     context_.connection_warning.log_warning(
         context_.loop.get_time(),

@@ -83,6 +83,8 @@ class Session {
   Result<> send_config(Message& message);
   Result<> send_inflight_region(InflightDescription description);
   void check_inflight_token();
+  void start_sole_use_stamp(bool is_reconnection);
+  void end_sole_use_stamp();
   void reopen_export(const std::string& name);
   Result<> update_queues(std::optional<uint32_t> changed_index);
   Result<> start_queue(uint32_t index, const QueueSettings& settings);
@@ -125,6 +127,8 @@ class Session {
   std::unique_ptr<Volume> export_;              // Null for a client that may be a former one.
   Callback<> on_clean_end_;                     // Null unless the plain name was admitted.
   std::vector<ExportToken> plain_name_tokens_;  // The exports of `on_clean_end_`.
+  // Destroyed before `on_clean_end_`, so that the stamp outlives the gateway's exit.
+  std::shared_ptr<void> sole_use_subscription_;
   uint64_t volume_id_ = reload::kNoVolumeId;
   std::shared_ptr<void> owner_claim_;
   // Exists from the beginning of a start until its admission, and halts the queues.

@@ -59,6 +59,7 @@ bool Session::is_exportable() const {
 }
 
 void Session::await_reconnection() {
+  end_sole_use_stamp();
   if (get_volume_id() != reload::kNoVolumeId) {
     export_->await_reconnection();
   }
@@ -155,6 +156,7 @@ Result<> Session::import_connection(const VhostUserConnection& state,
     plain_name_tokens_.assign(state.ended_tokens().begin(), state.ended_tokens().end());
     on_clean_end_ = context_.directory.import_ended_uses(plain_name_tokens_);
   }
+  start_sole_use_stamp(/*is_reconnection=*/false);
   if (export_ && state.has_migration_check()) {
     migration_check_ = MigrationCheck::resume_check(settings_.get_memory(), export_->get_token());
   }

@@ -126,6 +126,15 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
                                          [&context = session_->context_] { context.on_change(); });
   }
 
+  std::shared_ptr<void> subscribe_to_sole_use(bool was_sole_client,
+                                              Callback<bool> on_change) override {
+    // A process of release 0.3.0 could serve in between, and would leave no trace.
+    if (session_->context_.pool.get_runtime().versions.get_cluster_version() <= kRelease03Version) {
+      return nullptr;
+    }
+    return plain_names_.subscribe_to_sole_use(token_, was_sole_client, std::move(on_change));
+  }
+
   std::vector<std::string> list_base_names() const override {
     std::vector<std::string> names;
     for (const proto::SnapshotExport& snapshot : session_->assignment_->header.snapshots()) {

@@ -7,6 +7,12 @@
 
 namespace steadydisk {
 
+void PlainNameTable::Usage::report_sole_use() const {
+  if (const auto on_change = on_sole_use_change.lock()) {
+    (*on_change)(connection_count == 1 && !is_unclean && !is_inherited);
+  }
+}
+
 // The state file's update has no revision.
 void PlainNameTable::begin_update(const proto::AssignmentUpdate& update) {
   are_new_exports_inherited_ = update.is_full() || update.revision() == 0;
@@ -85,12 +91,28 @@ PlainNameTable::UsagePointer PlainNameTable::add_connection(ExportToken token) {
     return nullptr;
   }
   ++usage->second->connection_count;
+  usage->second->report_sole_use();
   return usage->second;
 }
 
 void PlainNameTable::remove_connection(Usage& usage, bool is_clean) {
   --usage.connection_count;
   usage.is_unclean |= !is_clean;
+  usage.report_sole_use();
+}
+
+std::shared_ptr<void> PlainNameTable::subscribe_to_sole_use(ExportToken token, bool was_sole_client,
+                                                            Callback<bool> on_change) {
+  const auto entry = usages_.find(token);
+  if (entry == usages_.end()) {
+    return nullptr;
+  }
+  Usage& usage = *entry->second;
+  const auto subscription = std::make_shared<Callback<bool>>(std::move(on_change));
+  usage.on_sole_use_change = subscription;
+  usage.is_inherited &= !was_sole_client;
+  usage.report_sole_use();
+  return subscription;
 }
 
 Callback<> PlainNameTable::defer_removal(std::vector<UsagePointer> usages,
@@ -141,6 +163,7 @@ void PlainNameTable::import_clean_names(const reload::Finish& finish) {
     for (const ExportToken token : *tokens) {
       if (const auto usage = usages_.find(token); usage != usages_.end()) {
         usage->second->is_inherited = false;
+        usage->second->report_sole_use();
       }
     }
   }
@@ -171,6 +194,7 @@ std::vector<PlainNameTable::UsagePointer> PlainNameTable::import_ended_uses(
       usage = std::make_shared<Usage>(Usage{.has_export_ended = true});
     }
     ++usage->connection_count;
+    usage->report_sole_use();
     usages.push_back(usage);
   }
   return usages;
@@ -179,6 +203,7 @@ std::vector<PlainNameTable::UsagePointer> PlainNameTable::import_ended_uses(
 void PlainNameTable::mark_all_unclean() {
   for (const auto& [token, usage] : usages_) {
     usage->is_unclean = true;
+    usage->report_sole_use();
   }
   marked_usages_.clear();
   exported_tokens_.clear();

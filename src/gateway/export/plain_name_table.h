@@ -17,7 +17,8 @@ namespace steadydisk {
 
 // Admits the connections that name an export without its token, and finds the ExportMarks that no
 // client needs. It stores nothing: a mark stays unless this process has seen its exports begin and
-// end, and each of those connections end cleanly.
+// end, and each of those connections end cleanly. A client that proves to have been the previous
+// process's only one replaces the first condition.
 class PlainNameTable {
  public:
   // Of one export's plain name.
@@ -26,7 +27,9 @@ class PlainNameTable {
     bool is_unclean = false;    // A client may open the name again.
     bool is_inherited = false;  // Another process may have served it.
     bool has_export_ended = false;
+    std::weak_ptr<Callback<bool>> on_sole_use_change;
 
+    void report_sole_use() const;
     bool has_possible_client() const { return connection_count > 0 || is_unclean || is_inherited; }
   };
   using UsagePointer = std::shared_ptr<Usage>;
@@ -51,6 +54,9 @@ class PlainNameTable {
   // Removes a connection once the result is destroyed. Its end is clean if the result has run.
   static Callback<> defer_removal(std::vector<UsagePointer> usages,
                                   std::function<void()> on_removed);
+  // As in ExportLease. It replaces the previous subscription of `token`.
+  std::shared_ptr<void> subscribe_to_sole_use(ExportToken token, bool was_sole_client,
+                                              Callback<bool> on_change);
   // Adds `clean_mark_ids`.
   void report_clean_marks(proto::GatewayHeartbeat& heartbeat) const;
 
