@@ -17,6 +17,8 @@ inline constexpr Duration kWorkerHeartbeatInterval = 1s;
 // Each worker runs up to this many queries besides its jobs, so none waits for a transfer.
 inline constexpr size_t kQuerySlotCount = 4;
 inline constexpr int kMaxWarningCount = 10;  // Of an attempt, and of a batch.
+// Of the lineages that a prune's attempt finds, and that the catalog lacks.
+inline constexpr int kMaxReportedLineageCount = 1000;
 
 // A lineage's name starts with a hash of its volume's name. So one listing finds a volume's
 // backups, and the first two digits split a repository into even shards.
@@ -27,6 +29,8 @@ std::string make_lineage_name(const std::string& volume_name, uint64_t cluster_i
 // The part of a lineage's name that identifies its cluster.
 std::string format_lineage_cluster(uint64_t cluster_id);
 std::string get_lineage_cluster(const std::string& lineage);
+bool is_cluster_lineage(const std::string& lineage, uint64_t cluster_id);
+uint64_t hash_lineage_name(const std::string& lineage);
 // Zero if the name is malformed.
 uint64_t get_lineage_volume_id(const std::string& lineage);
 // The ids of the selected backups start with it. `shard` counts only if is_sharded(selection).
@@ -44,6 +48,13 @@ inline bool is_sharded(const proto::BackupSelection& selection) {
 // A lost manifest has no snapshot name, so only such a selection is known to include it.
 inline bool selects_whole_lineages(const proto::BackupSelection& selection) {
   return selection.snapshot().empty() && selection.id().empty();
+}
+
+// The job number of the oldest object that a LineageRecord or a LineageState expects, or zero.
+uint64_t get_oldest_expected_job(const auto& lineage) {
+  return lineage.prune_job_number() != 0 || lineage.backup_job_numbers().empty()
+             ? lineage.prune_job_number()
+             : lineage.backup_job_numbers(0);
 }
 
 // Such as "backup".

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/interval_set.h"
 #include "group/block_version.h"
@@ -30,8 +31,12 @@ struct RestartRecord {
   LogPosition damaged_position;
   // The manager's record of the store is above `mark`.
   bool is_rolled_back = false;
+  // An older image of the store has run in its place, without a vote that a manager knows of. No
+  // record of the manager vouches for the member.
+  bool is_former_disk = false;
 
   STEADYDISK_FIELDS(mark, damaged_position, is_rolled_back)
+  STEADYDISK_FIELDS_SINCE(5, is_former_disk)
 };
 
 // A resumable scan that fetches the versions in `indexes` from other members.
@@ -60,6 +65,15 @@ struct ReplicaLabel {
   STEADYDISK_FIELDS_SINCE(kSmallStripeVersion, layout, wrapped_key)
 };
 
+// Lost versions that one entry has written to consecutive blocks.
+struct LostVersionRun {
+  BlockRange blocks;
+  LogIndex index = 0;
+
+  STEADYDISK_FIELDS(blocks, index)
+  bool operator==(const LostVersionRun&) const = default;
+};
+
 // A member's own durable state, which is not replicated.
 struct ReplicaMetadata {
   // The member has refused, or will refuse, every entry of a primary with a lower term.
@@ -80,10 +94,12 @@ struct ReplicaMetadata {
   bool has_unverified_history = false;
   // The voter may use a promise up to this term before that is durable.
   Term reserved_term = 0;
+  std::vector<LostVersionRun> lost_versions;  // The first of UnrepairedBlocks' lost versions.
 
   STEADYDISK_FIELDS(promised_term, gaps, fill, restart, base_cursor, label, unrepaired_blocks)
   STEADYDISK_FIELDS_SINCE(2, is_spare, hedged_position)
   STEADYDISK_FIELDS_SINCE(4, has_unverified_history, reserved_term)
+  STEADYDISK_FIELDS_SINCE(5, lost_versions)
 };
 
 }  // namespace steadydisk

@@ -3,28 +3,35 @@
 #include <utility>
 
 #include "repository/group_commit.h"
+#include "worker/damage_marks.h"
 
 namespace steadydisk::worker {
 
-Result<uint64_t> CutChecker::find_restorable_backup(
+Result<std::set<uint64_t>> CutChecker::find_restorable_backups(
     std::span<const repository::BackupHeader> backups) {
+  std::set<uint64_t> numbers;
   for (const repository::BackupHeader& header : backups) {
-    if (header.group_commit_id.empty()) {
-      return header.id.number;
-    }
     if (!results_.contains(header.group_commit_id)) {
       results_.emplace(header.group_commit_id, check_other_members(header));
     }
-    const Result<>& result = results_.at(header.group_commit_id);
-    if (result) {
-      return header.id.number;
+    const Result<size_t>& member_count = results_.at(header.group_commit_id);
+    if (!member_count && member_count.error().code != ErrorCode::kNotFound &&
+        member_count.error().code != ErrorCode::kCorruption) {
+      return tl::unexpected(member_count.error());
     }
-    if (result.error().code != ErrorCode::kNotFound &&
-        result.error().code != ErrorCode::kCorruption) {
-      return tl::unexpected(result.error());
+    if (!member_count) {
+      continue;
+    }
+    // A job can name only some volumes, and release 0.3.0 omits those whose backups it reuses.
+    const bool is_whole = *member_count >= header.snapshot.group_volume_count;
+    if (numbers.empty() || (is_whole && *member_count > 1)) {
+      numbers.insert(header.id.number);
+      if (is_whole) {
+        break;
+      }
     }
   }
-  return 0;
+  return numbers;
 }
 
 Result<> CutChecker::check_member(const repository::JobId& member) {
@@ -35,10 +42,19 @@ Result<> CutChecker::check_member(const repository::JobId& member) {
     }
     lineages_.emplace(member.lineage, std::move(*lineage));
   }
-  return lineages_.at(member.lineage).read_complete_manifest(member.number).map([](const auto&) {});
+  return lineages_.at(member.lineage).read_complete_manifest(member.number)
+      .and_then([&](const auto&) { return has_damage_mark(*store_, member); })
+      .and_then([&](bool is_damaged) {
+        return is_damaged ? make_error(ErrorCode::kCorruption, "backup={} is damaged",
+                                       repository::format_job_id(member))
+                          : Result<>();
+      });
 }
 
-Result<> CutChecker::check_other_members(const repository::BackupHeader& header) {
+Result<size_t> CutChecker::check_other_members(const repository::BackupHeader& header) {
+  if (header.group_commit_id.empty()) {
+    return 1;
+  }
   return repository::read_group_commit(*store_, header.group_commit_id)
       .and_then([&](const repository::GroupCommit& commit) {
         Result<> result;
@@ -47,7 +63,7 @@ Result<> CutChecker::check_other_members(const repository::BackupHeader& header)
             result = check_member(member);
           }
         }
-        return result;
+        return result.map([&] { return commit.members.size(); });
       });
 }
 

@@ -1,19 +1,29 @@
 """Administrative commands that fail, wait or misreport."""
 
-from e2e.test_name_resolution import SERVER_FAILURE
-from faults.test_leader_changes import start_cluster_with_node_names
-from known_issues.expectations import expect_success, fails_always
-from known_issues.steps import run_with_timeout
+import time
+
+from known_issues.expectations import expect_true, fails_always, poll_until
+from known_issues.steps import OLD_BLOCK, create_disk, restart_daemon
+from support.cluster import MIB, RELEASE_0_3_BINARY
 from support.process_cluster import ProcessCluster
 
 
 @fails_always
-def test_snapshot_succeeds_after_a_manager_restart_without_dns(
-        isolated_cluster: ProcessCluster) -> None:
-    cluster = isolated_cluster
-    start_cluster_with_node_names(cluster).response_code = SERVER_FAILURE
-    cluster.kill_processes("manager-0", "manager-1")
-    cluster.start_process("manager-0")
-    cluster.get_status()
+def test_status_does_not_count_an_idle_released_node_whose_writes_hang(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.binaries = {name: RELEASE_0_3_BINARY for name in ("manager-0", "node-0")}
+    cluster.start_cluster(nodes=0)
+    restart_daemon(cluster, "manager-0")
+    for index in range(3):
+        cluster.add_node(has_fault_device=index == 0)
+    cluster.wait_until_joined()
+    create_disk(cluster, MIB, OLD_BLOCK)
+    cluster.wait_until_healthy()
+    time.sleep(3)  # The group finishes its writes.
+    device = cluster.devices["node-0"]
+    for operation in ("write", "flush"):
+        device.add_rule("hang", operation, device.all_blocks)
 
-    expect_success(run_with_timeout(cluster, "snapshot", "create", "disk@after"))
+    expect_true(poll_until(lambda: cluster.get_status()["degraded_group_count"]),
+                "no group is degraded")

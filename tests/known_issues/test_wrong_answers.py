@@ -6,8 +6,6 @@ import struct
 
 from known_issues.expectations import expect_true, fails_always
 from known_issues.steps import BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, create_disk
-from support.api import ApiClient
-from support.cluster import MIB
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
@@ -29,18 +27,3 @@ def test_write_of_an_open_old_connection_does_not_follow_its_resend(
         os.read(descriptor, 1)
 
     expect_true(new_client.read_range(BLOCK_BYTES) == NEW_BLOCK, "the old write has landed last")
-
-
-@fails_always
-def test_request_id_is_not_reused_with_another_revision(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    api = ApiClient(cluster.add_api_daemon(), None)
-    cluster.stack.callback(api.channel.close)
-    cluster.create_attached_volume("db", MIB)
-    api.change_volume("DetachVolume", "db", request_id="detach", force=True)
-    api.change_volume("AttachVolume", "db", request_id="attach", gateway="gateway-0")
-
-    code = api.get_code("DetachVolume", name="db", request_id="detach", force=True,
-                        expected_revision=api.read_revision("db"))
-    expect_true(code == "INVALID_ARGUMENT", f"the call gives {code=}")

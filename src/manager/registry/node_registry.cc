@@ -153,6 +153,15 @@ void mark_reported_group(ClusterState& state, GroupEntry& group) {
   state.mark_group_dirty(group, group.record.retired().empty() ? kRoutine : urgency);
 }
 
+void record_resolved_addresses(const LeaderContext& context, proto::NodeRecord& record) {
+  const std::vector<std::string> addresses =
+      context.runtime.network.list_resolved_addresses(record.address());
+  if (!addresses.empty() && !std::ranges::equal(addresses, record.resolved_addresses())) {
+    record.mutable_resolved_addresses()->Assign(addresses.begin(), addresses.end());
+    context.state.get_writer().put_record(record);
+  }
+}
+
 }  // namespace
 
 NodeRegistry::NodeRegistry(const LeaderContext& context)
@@ -377,7 +386,12 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   record.set_name(request.name());
   record.set_host(request.host());
   record.set_rack(request.rack());
+  if (record.address() != request.address()) {
+    record.clear_resolved_addresses();
+  }
   record.set_address(request.address());
+  context_.runtime.network.prefetch_address(
+      record.address(), {record.resolved_addresses().begin(), record.resolved_addresses().end()});
   record.set_store_id(request.store_id());
   record.set_capacity_bytes(request.capacity_bytes());
   const bool is_new_session = std::ranges::count(record.recent_starts(), request.session_id(),
@@ -386,6 +400,7 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   if (is_new_session) {
     rollback_recorder_.record_start(record, request);
   }
+  rollback_recorder_.verify_former_disk(record, request);
   record.set_is_replaced(false);
   record.set_order_epoch(context_.state.get_writer().get_order_epoch());
   context_.state.get_writer().put_record(record);
@@ -400,7 +415,7 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   reply.set_node_id(record.id());
   reply.set_start_count(record.start_count());
   *reply.mutable_recorded_mark() = record.mark();
-  describe_former_disk(record, request, reply);
+  rollback_recorder_.describe_former_disk(record, request, reply);
   reply.set_is_store_copy(record.is_store_copy());
   context_.send_when_durable(id, std::move(message));
   if (is_address_changed) {
@@ -473,6 +488,7 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
     node->record.clear_former_disk();
     context_.state.get_writer().put_record(node->record);
   }
+  record_resolved_addresses(context_, node->record);
   node->failure = heartbeat.failure();
   node->presence.record_duplicate_report(heartbeat.duplicate_location());
   node->statistics = heartbeat.statistics();

@@ -9,6 +9,7 @@
 #include "manager/registry/node_registry.h"
 #include "manager/state/group_health.h"
 #include "manager/state/names.h"
+#include "manager/state/volume_description.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
@@ -33,7 +34,7 @@ void fill_access(const ClusterState& state, const VolumeState& volume, const Sna
   fill_volume_layout(volume, assignment);
   assignment.set_grant(grant);
   for (const proto::SnapshotRecord* snapshot : snapshots) {
-    add_snapshot_export(*snapshot, assignment);
+    *assignment.add_snapshots() = make_snapshot_export(*snapshot);
     *reply.add_snapshots() = make_snapshot_info(state, volume, *snapshot);
   }
   reply.set_volume_access(access.SerializeAsString());
