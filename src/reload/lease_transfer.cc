@@ -1,6 +1,5 @@
 #include "reload/lease_transfer.h"
 
-#include <algorithm>
 #include <vector>
 
 #include "reload/participants.h"
@@ -13,7 +12,7 @@ uint64_t find_volume_id(const ExportLease* lease) {
 }
 
 std::vector<ExportToken> list_plain_name_tokens(const ExportLease& lease) {
-  std::vector<ExportToken> tokens;
+  std::vector<ExportToken> tokens = lease.list_ended_base_tokens();
   for (const ExportUse& use : lease.list_uses()) {
     if (use.has_plain_name) {
       tokens.push_back(use.token);
@@ -31,15 +30,18 @@ proto::reload::Lease export_lease(ExportLease& lease) {
   for (const ExportUse& use : uses) {
     exported.add_tokens(use.token);
   }
+  for (const ExportToken token : lease.list_ended_base_tokens()) {
+    exported.add_tokens(token);
+  }
   lease.record_clean_end();
   return exported;
 }
 
 Result<> import_lease(const proto::reload::Lease& exported, ExportLease& lease) {
-  if (!std::ranges::equal(lease.list_uses(), exported.tokens(), {}, &ExportUse::token)) {
-    return make_error(ErrorCode::kNotFound, "export={} or one of its bases has another token",
-                      exported.export_name());
+  if (exported.tokens().empty() || exported.tokens(0) != lease.get_token()) {
+    return make_error(ErrorCode::kNotFound, "export={} has another token", exported.export_name());
   }
+  lease.retain_bases({exported.tokens().begin() + 1, exported.tokens().end()});
   lease.readmit_client();
   return {};
 }

@@ -16,8 +16,8 @@ std::vector<ExportToken> list_plain_name_tokens(const ExportLease& lease);
 // `lease` must then be destroyed. That leaves its plain names clean.
 proto::reload::Lease export_lease(ExportLease& lease);
 
-// `lease` was opened with `exported.export_name()`, and holds the same bases. Admits its client, or
-// fails if it refers to other exports than the original.
+// `lease` was opened with `exported.export_name()`, and holds bases of the same names. Admits its
+// client, or fails if it refers to another export than the original.
 Result<> import_lease(const proto::reload::Lease& exported, ExportLease& lease);
 
 }  // namespace steadydisk::reload

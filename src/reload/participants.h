@@ -77,6 +77,8 @@ class FrontEnd {
   // False while export_listeners() would harm a new client.
   virtual bool are_listeners_idle() const = 0;
   virtual Result<> export_listeners(Offer& offer, DescriptorList& descriptors) = 0;
+  // The volumes with a connection that cannot move, and whose client waits for the reload's end.
+  virtual VolumeIds list_remote_volumes() const { return {}; }
   // Pauses exactly the selected connections. Returns the volumes with one that cannot move yet.
   virtual VolumeIds drain_connections(const DrainSelection& selection) = 0;
   virtual void close_undrained_readers(const VolumeIds& /*volume_ids*/) {}

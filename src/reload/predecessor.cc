@@ -20,6 +20,12 @@ constexpr size_t kShortDrainsPerUnit = 16;
 // Lets a unit catch up after a failed drain.
 constexpr Duration kDrainRetryDelay = 5ms;
 constexpr Duration kLongDrainTimeout = 5s;
+// A unit whose drain takes longer would delay the other deferred ones.
+constexpr Duration kMaxDeferrableDrainTime = 1s;
+
+bool contains_any(const VolumeIds& ids, const VolumeIds& candidate_ids) {
+  return std::ranges::any_of(candidate_ids, [&](uint64_t id) { return ids.contains(id); });
+}
 
 }  // namespace
 
@@ -120,8 +126,13 @@ void Predecessor::wait_for_save(Instant deadline) {
     timer_.start(kPollInterval, [this, deadline] { wait_for_save(deadline); });
     return;
   }
+  VolumeIds remote_ids;
+  for (const FrontEnd* front_end : participants_.front_ends) {
+    remote_ids.merge(front_end->list_remote_volumes());
+  }
   for (VolumeIds& volume_ids : participants_.core->list_consistency_groups()) {
-    units_.push_back({std::move(volume_ids)});
+    const bool is_deferrable = contains_any(remote_ids, volume_ids);
+    units_.push_back({std::move(volume_ids), is_deferrable});
   }
   remaining_attempt_count_ = kShortDrainsPerUnit * units_.size();
   Offer& offer = *offer_message_.mutable_offer();
@@ -136,6 +147,10 @@ void Predecessor::wait_for_save(Instant deadline) {
 }
 
 void Predecessor::start_drain() {
+  if (units_.empty()) {
+    units_.swap(deferred_units_);
+    remaining_attempt_count_ = kShortDrainsPerUnit * units_.size();
+  }
   remaining_attempt_count_ =
       std::min(remaining_attempt_count_, kShortDrainsPerUnit * units_.size());
   if (remaining_attempt_count_ > 0) {
@@ -154,7 +169,7 @@ void Predecessor::start_drain() {
 
 void Predecessor::poll_short_drain(Instant deadline) {
   if (drain_volumes({units_.front().volume_ids}).empty()) {
-    send_transfer(units_.begin());
+    finish_drain(units_.begin());
   } else if (loop_.get_time() < deadline) {
     timer_.start(kDrainPollInterval, [this, deadline] { poll_short_drain(deadline); });
   } else {
@@ -180,8 +195,10 @@ void Predecessor::poll_long_drains() {
   }
   const VolumeIds busy_ids = drain_volumes(selection);
   for (auto unit = units_.begin(); unit != units_.end(); ++unit) {
-    const bool is_busy =
-        std::ranges::any_of(unit->volume_ids, [&](uint64_t id) { return busy_ids.contains(id); });
+    const bool is_busy = contains_any(busy_ids, unit->volume_ids);
+    if (is_busy && now >= unit->deadline - kLongDrainTimeout + kMaxDeferrableDrainTime) {
+      unit->is_deferrable = false;
+    }
     if (is_busy && now < unit->deadline) {
       continue;
     }
@@ -192,7 +209,7 @@ void Predecessor::poll_long_drains() {
             "reconnect",
             fmt::join(unit->volume_ids, ","), kLongDrainTimeout / 1s);
       }
-      return send_transfer(unit);
+      return finish_drain(unit);
     }
     unit->deadline = Instant::max();
     for (FrontEnd* front_end : participants_.front_ends) {
@@ -210,6 +227,16 @@ VolumeIds Predecessor::drain_volumes(const DrainSelection& selection) {
     busy_ids.merge(front_end->drain_connections(selection));
   }
   return busy_ids;
+}
+
+// The next drain's selection resumes a deferred unit.
+void Predecessor::finish_drain(const std::deque<Unit>::iterator& unit) {
+  if (!unit->is_deferrable || (units_.size() == 1 && deferred_units_.empty())) {
+    return send_transfer(unit);
+  }
+  deferred_units_.push_back({std::move(unit->volume_ids)});
+  units_.erase(unit);
+  timer_.start(0s, [this] { start_drain(); });
 }
 
 void Predecessor::send_transfer(const std::deque<Unit>::iterator& unit) {

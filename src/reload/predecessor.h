@@ -39,6 +39,8 @@ class Predecessor {
   // A consistency group. Its last two fields belong to its long drain.
   struct Unit {
     VolumeIds volume_ids;
+    // Its TCP clients can reconnect only after the reload, so its first drain is only a trial.
+    bool is_deferrable = false;
     bool are_readers_drained = false;
     Instant deadline = Instant::max();
   };
@@ -53,6 +55,7 @@ class Predecessor {
   void poll_long_drains();
   // Returns the selected volumes that have not drained.
   VolumeIds drain_volumes(const DrainSelection& selection);
+  void finish_drain(const std::deque<Unit>::iterator& unit);
   void send_transfer(const std::deque<Unit>::iterator& unit);
   void send_finish();
   void wait_until_sent();
@@ -68,6 +71,7 @@ class Predecessor {
   Message offer_message_;
   DescriptorList offer_descriptors_;
   std::deque<Unit> units_;  // That this process still owns, in the order of their attempts.
+  std::deque<Unit> deferred_units_;  // These follow once `units_` is empty.
   size_t remaining_attempt_count_ = 0;  // Of short drains.
   bool can_move_output_ = false;
   bool has_queued_last_unit_ = false;

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/epoll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -95,16 +96,38 @@ int bind_and_listen(const FileDescriptor& descriptor, const SocketAddress& addre
   return error_number == 0 && listen(descriptor.get(), SOMAXCONN) != 0 ? errno : error_number;
 }
 
+// Returns zero or an error number.
+int add_to_epoll(const FileDescriptor& epoll, const FileDescriptor& socket) {
+  epoll_event event{.events = EPOLLIN};
+  return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, socket.get(), &event) == 0 ? 0 : errno;
+}
+
 // Receives an accepted socket, and the address of its listener.
 using AcceptHandler = Callback<FileDescriptor, const SocketAddress&>;
 
+// The ring polls an epoll instance, which unlike an io_uring operation holds no reference to the
+// socket. The kernel frees a killed process's ring only some time after that process's exit.
 class UringListener final : public TransferableListener {
  public:
-  UringListener(UringEventLoop& loop, FileDescriptor descriptor, const SocketAddress& address,
-                AcceptHandler on_accept, bool is_inherited = false)
+  static Result<std::unique_ptr<Listener>> start_accepting(UringEventLoop& loop,
+                                                           FileDescriptor descriptor,
+                                                           const SocketAddress& address,
+                                                           AcceptHandler on_accept,
+                                                           bool is_inherited = false) {
+    FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+    if (const int error_number = epoll.is_valid() ? add_to_epoll(epoll, descriptor) : errno;
+        error_number != 0) {
+      return make_system_error(error_number, "poll", address.format_address());
+    }
+    return std::make_unique<UringListener>(loop, std::move(descriptor), std::move(epoll), address,
+                                           std::move(on_accept), is_inherited);
+  }
+
+  UringListener(UringEventLoop& loop, FileDescriptor descriptor, FileDescriptor epoll,
+                const SocketAddress& address, AcceptHandler on_accept, bool is_inherited)
       : loop_(loop),
         shared_(std::make_shared<SharedState>(
-            SharedState{std::move(descriptor), std::move(on_accept)})),
+            SharedState{std::move(descriptor), std::move(epoll), std::move(on_accept)})),
         address_(address),
         is_inherited_(is_inherited),
         retry_timer_(loop) {
@@ -140,6 +163,7 @@ class UringListener final : public TransferableListener {
   // Shared with the poll operation, during whose handler the listener may be destroyed.
   struct SharedState {
     FileDescriptor descriptor;
+    FileDescriptor epoll;
     AcceptHandler on_accept;
   };
 
@@ -157,7 +181,11 @@ class UringListener final : public TransferableListener {
       return;
     }
     FileDescriptor descriptor = create_nonblocking_socket(address_);
-    if (const int error_number = bind_and_listen(descriptor, address_); error_number != 0) {
+    int error_number = bind_and_listen(descriptor, address_);
+    if (error_number == 0 && (error_number = add_to_epoll(shared_->epoll, descriptor)) != 0) {
+      unlink(path.c_str());
+    }
+    if (error_number != 0) {
       file_warning_.log_warning(
           loop_.get_time(),
           make_system_error(error_number, "recreate the removed socket", path).value().message);
@@ -169,6 +197,8 @@ class UringListener final : public TransferableListener {
     spdlog::warn("recreated the removed socket {}{}", path,
                  has_permissions ? "" : ", but only for its owner");
     stop_accepting();
+    // A close would not remove a socket that systemd also holds.
+    epoll_ctl(shared_->epoll.get(), EPOLL_CTL_DEL, shared_->descriptor.get(), nullptr);
     shared_->descriptor = std::move(descriptor);
     is_inherited_ = false;
     wait_for_connection();
@@ -179,7 +209,7 @@ class UringListener final : public TransferableListener {
         lifetime_.bind([this, shared = shared_](const io_uring_cqe&) {
           accept_connections(kMaxAcceptsPerIteration);
         }));
-    io_uring_prep_poll_add(entry, shared_->descriptor.get(), POLLIN);
+    io_uring_prep_poll_add(entry, shared_->epoll.get(), POLLIN);
     poll_operation_ = entry->user_data;
   }
 
@@ -244,7 +274,7 @@ Result<std::unique_ptr<Listener>> adopt_listener(UringEventLoop& loop, int numbe
     return make_error(ErrorCode::kInvalidArgument,
                       "inherited descriptor={} is not a listening Unix socket", number);
   }
-  return std::make_unique<UringListener>(loop, std::move(descriptor), address, std::move(on_accept),
+  return UringListener::start_accepting(loop, std::move(descriptor), address, std::move(on_accept),
                                          /*is_inherited=*/true);
 }
 
@@ -267,7 +297,7 @@ Result<std::unique_ptr<Listener>> create_listener(UringEventLoop& loop, const st
   }
   getsockname(descriptor.get(), reinterpret_cast<sockaddr*>(&bound_address.storage),
               &bound_address.size);
-  return std::make_unique<UringListener>(loop, std::move(descriptor), bound_address,
+  return UringListener::start_accepting(loop, std::move(descriptor), bound_address,
                                          std::move(on_accept));
 }
 

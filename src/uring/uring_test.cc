@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <filesystem>
@@ -260,6 +261,22 @@ TEST_P(UringTest, ReplacesOnlyStaleSocketFile) {
   std::ofstream(get_path()) << "data";
   EXPECT_FALSE(listen_and_record(address));
   EXPECT_EQ(fs::file_size(get_path()), 4);
+}
+
+TEST_P(UringTest, ListenerEndsWithItsKilledProcess) {
+  const std::string address = "unix:" + get_path();
+  const SocketAddress resolved = resolve_address(address, NameLookup::kForbidden).value().front();
+  const pid_t child = fork();
+  if (child == 0) {
+    const auto loop = UringEventLoop::create().value();
+    const auto listener = UringNetwork(*loop).listen(address, [](auto) {}).value();
+    loop->start_timer(loop->get_time() + 1ms, [] { raise(SIGKILL); });
+    loop->run();
+  }
+  const FileDescriptor client(socket(AF_UNIX, SOCK_STREAM, 0));
+  ASSERT_EQ(waitpid(child, nullptr, 0), child);
+  ASSERT_EQ(connect(client.get(), resolved.get_pointer(), resolved.size), -1);
+  EXPECT_EQ(errno, ECONNREFUSED);
 }
 
 TEST_P(UringTest, RecreatesARemovedSocketFileWithItsMode) {

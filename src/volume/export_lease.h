@@ -47,6 +47,11 @@ class ExportLease {
   virtual Result<> admit_client() = 0;
   // Replaces admit_client() for a client that is known to have used these very exports.
   virtual void readmit_client() {}
+  // Call before readmit_client(), with the tokens that the client's previous lease has used. A base
+  // with another token is a later snapshot of the same name, and counts as deleted.
+  virtual void retain_bases(const std::vector<ExportToken>& /*tokens*/) {}
+  // The tokens of retain_bases() that are no longer exported, if the client may lack them.
+  virtual std::vector<ExportToken> list_ended_base_tokens() const { return {}; }
   // Call once for an admitted client. After a restart of the gateway, its exports then stay in use
   // until that process has reconnected or exited.
   virtual void record_client_process(const ClientAddress& /*client*/) {}

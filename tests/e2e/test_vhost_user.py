@@ -274,7 +274,7 @@ def test_plain_path_admits_a_guest_that_migrates_back_to_a_restarted_gateway(
     cluster.run_command("volume", "migrate", "disk", "--finish")
 
     warning = cluster.run_command("volume", "migrate", "disk", "--to", "gateway-0").stderr
-    expect_true("--forget-clients" not in warning, warning)
+    assert "--forget-clients" not in warning
 
 
 @pytest.mark.parametrize("event", ["reload", "earlier_client", "client_between_restarts"])

@@ -333,6 +333,14 @@ def test_idle_clients_stay_users_after_a_failed_reload(cluster: Cluster) -> None
         assert_failure(cluster.run_command("volume", "detach", client.name, check=False), "in use")
 
 
+def start_tcp_successor(secure: TlsCluster) -> None:
+    secure.start_daemon(
+        "successor", secure.addresses["nbd"], "gateway", "--take-over", "--name", "tcp",
+        "--data-directory", secure.cluster.directory / "tcp", "--managers", secure.manager_address,
+        "--tls-directory", secure.issue_credential("gateway", "tcp"),
+        "--nbd-listen", "%s:%d" % secure.addresses["nbd"])
+
+
 def test_idle_tcp_client_stays_a_user_after_a_reload(make_cluster: Callable[[], Cluster]) -> None:
     cluster = make_cluster()
     with contextlib.ExitStack() as stack:
@@ -348,11 +356,7 @@ def test_idle_tcp_client_stays_a_user_after_a_reload(make_cluster: Callable[[], 
             return handle
 
         idle_client = connect_client()
-        secure.start_daemon(
-            "successor", secure.addresses["nbd"], "gateway", "--take-over", "--name", "tcp",
-            "--data-directory", cluster.directory / "tcp", "--managers", secure.manager_address,
-            "--tls-directory", secure.issue_credential("gateway", "tcp"),
-            "--nbd-listen", "%s:%d" % secure.addresses["nbd"])
+        start_tcp_successor(secure)
         assert select.select([idle_client.aio_get_fd()], [], [], TIMEOUT_SECONDS)[0]
         connect_new_client(cluster.directory / "tcp/nbd.sock", "disk").shutdown()
         assert_failure(cluster.run_command("volume", "detach", "disk", check=False), "in use")
@@ -502,3 +506,63 @@ def test_guest_that_has_closed_its_socket_can_exit_cleanly_after_reloads(cluster
         assert not is_plain_name_clean(cluster, "detached")
     for name in names:
         wait_until(lambda: is_plain_name_clean(cluster, name), f"{name} is clean")
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+def test_connection_with_a_deleted_base_survives(cluster: Cluster, is_recreated: bool) -> None:
+    for name in ("disk", "other"):
+        cluster.create_attached_volume(name, MIB)
+    cluster.run_command("snapshot", "create", "disk@base")
+    handle = nbd.NBD()
+    handle.add_meta_context("qemu:dirty-bitmap:base")
+    handle.connect_uri(cluster.get_nbd_uri("disk"))
+    cluster.run_command("snapshot", "delete", "disk@base", "--force")
+    if is_recreated:
+        cluster.run_command("snapshot", "create", "disk@base")
+
+    for _ in range(2):
+        cluster.reload_gateway()
+        handle.pwrite(b"a" * BLOCK_SIZE, 0)
+    if not is_recreated:
+        cluster.run_command("snapshot", "create", "disk@base")
+    assert is_plain_name_clean(cluster, "other")
+    with pytest.raises(nbd.Error, match="block-status: command failed"):
+        handle.block_status(MIB, 0, lambda *_: 0)
+
+    def can_open_base() -> bool:
+        with contextlib.suppress(nbd.Error):
+            NbdClient(cluster, "disk@base").handle.shutdown()
+            return True
+        return False
+
+    assert not can_open_base()
+    handle.shutdown()
+    wait_until(can_open_base, "the deleted base has no possible client")
+    assert is_plain_name_clean(cluster, "disk")
+
+
+def test_tcp_client_is_served_while_another_volume_delays_a_reload(
+        make_cluster: Callable[[], Cluster]) -> None:
+    cluster = make_cluster()
+    with contextlib.ExitStack() as stack:
+        secure = TlsCluster(stack, cluster)
+        secure.start_tcp_gateway("tcp")
+        for name in ("disk", "other"):
+            cluster.create_attached_volume(name, 8 * MIB, "tcp")
+        writer = nbd.NBD()
+        writer.set_uri_allow_local_file(True)
+        writer.connect_uri(
+            secure.get_nbd_uri("disk", secure.issue_credential("nbd-client", "disk")))
+        reader = connect_new_client(cluster.directory / "tcp/nbd.sock", "other")
+        reader.pwrite(b"a" * 8 * MIB, 0)
+        reader.aio_pread(nbd.Buffer(8 * MIB), 0)
+        assert select.select([reader.aio_get_fd()], [], [], TIMEOUT_SECONDS)[0]
+
+        start_time = time.monotonic()
+        start_tcp_successor(secure)
+        with pytest.raises(nbd.Error):
+            while time.monotonic() < start_time + TIMEOUT_SECONDS:
+                writer.pwrite(bytes(BLOCK_SIZE), 0)
+                time.sleep(0.05)
+        # The unread reply moves after 4 s. A slow machine only raises this duration.
+        assert time.monotonic() - start_time >= 4

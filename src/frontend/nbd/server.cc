@@ -72,6 +72,16 @@ class Server final : public NbdServer {
     get_unix_listener().set_inherited(offer.is_nbd_listener_inherited());
   }
 
+  reload::VolumeIds list_remote_volumes() const override {
+    reload::VolumeIds volume_ids;
+    for (const auto& [id, session] : sessions_) {
+      if (session.is_remote()) {
+        volume_ids.insert(session.get_volume_id());
+      }
+    }
+    return volume_ids;
+  }
+
   reload::VolumeIds drain_connections(const reload::DrainSelection& selection) override {
     reload::VolumeIds busy_ids;
     for (auto& [id, session] : sessions_) {

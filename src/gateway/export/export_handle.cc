@@ -72,8 +72,7 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
       if (const SnapshotEpoch epoch = snapshot->second; epoch != 0 && !base_name.empty()) {
         uses.push_back(
             {.plain_name = fmt::format("{}@{}", header.name(), get_plain_name(base_name)),
-             .token = compute_snapshot_token(
-                 {session_->context_.pool.get_cluster_id(), header.volume_id()}, epoch),
+             .token = compute_base_token(epoch),
              .has_plain_name = is_plain_name(base_name),
              .volume_id = header.volume_id(),
              .snapshot_epoch = epoch});
@@ -102,6 +101,25 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
       }
     }
   }
+  void retain_bases(const std::vector<ExportToken>& tokens) override {
+    std::vector<ExportToken> ended_tokens = tokens;
+    bool has_ended_plain_name = false;
+    for (auto& [name, snapshot] : held_snapshots_) {
+      const auto [volume_id, epoch] = *snapshot;
+      if (name.empty() || (epoch != 0 && std::erase(ended_tokens, compute_base_token(epoch)) > 0)) {
+        continue;
+      }
+      session_->context_.open_snapshots.erase(snapshot);
+      snapshot = session_->context_.open_snapshots.emplace(volume_id, 0);
+      has_ended_plain_name |= is_plain_name(name);
+    }
+    // The client would take a later snapshot of that name for its base, if it reconnected.
+    if (has_ended_plain_name) {
+      ended_base_tokens_ = std::move(ended_tokens);
+      plain_name_usages_ = plain_names_.import_ended_uses(ended_base_tokens_);
+    }
+  }
+  std::vector<ExportToken> list_ended_base_tokens() const override { return ended_base_tokens_; }
   void record_client_process(const ClientAddress& client) override {
     if (has_export_tokens(session_->context_)) {
       for (const ExportUse& use : list_uses()) {
@@ -177,6 +195,11 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
  private:
   using Kind = ReadRequest::Kind;
 
+  ExportToken compute_base_token(SnapshotEpoch epoch) const {
+    return compute_snapshot_token(
+        {session_->context_.pool.get_cluster_id(), session_->assignment_->header.volume_id()},
+        epoch);
+  }
   bool is_base(const proto::SnapshotExport& snapshot) const {
     return !session_->is_snapshot() || snapshot.epoch() < session_->snapshot_epoch_;
   }
@@ -189,9 +212,7 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
     const auto held = held_snapshots_.find(name);
     const bool is_found =
         base != snapshots.end() && is_base(*base) &&
-        matches_export_token(name, compute_snapshot_token({session_->context_.pool.get_cluster_id(),
-                                                           header.volume_id()},
-                                                          base->epoch())) &&
+        matches_export_token(name, compute_base_token(base->epoch())) &&
         (held == held_snapshots_.end() || held->second->second == base->epoch());
     return is_found ? &*base : nullptr;
   }
@@ -306,6 +327,7 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   ExportToken token_;
   bool has_plain_name_;
   std::vector<PlainNameTable::UsagePointer> plain_name_usages_;
+  std::vector<ExportToken> ended_base_tokens_;
   bool has_ended_cleanly_ = false;
   bool has_mutated_ = false;
   NameChecker name_checker_{session_->context_, *session_->assignment_, session_->requests_};
