@@ -7,12 +7,11 @@
 **Cause.** A gateway stores nothing about the clients of plain names, so after a restart any client may have used them.
 
 **Fix.** While a guest is its plain name's only possible client, its inflight region holds the random id of the gateway's process. The gateway zeroes that before it answers
-another client. The id is also in a file of the socket directory, which each process replaces. A region with the previous process's id proves that the name had no other client.
+another client. The id is also in a file of the data directory, which each process replaces. A region with the previous process's id proves that the name had no other client.
 Saving each admission in the state file instead would delay every connection, and trust a file that can be outdated.
 
 **Test.** `test_plain_path_admits_a_guest_that_migrates_back_to_a_restarted_gateway` and
 `test_guest_keeps_its_plain_name_clean_across_restarts_only_as_the_sole_client`.
 
 **Cost and limits.** It needs cluster version 5, because a process of release 0.3.0 would leave no trace. The name stays unclean for an NBD client, and for a guest that has
-not started its disk under one of the processes. A process with another `vhost_user_directory` leaves no trace either. That matters only if the setting is changed
-back while the guest still stalls, and a client of that process survives the attachment.
+not started its disk under one of the processes. A first version kept the file among the vhost-user sockets, and so missed a process that served only NBD.

@@ -22,3 +22,9 @@ An entry can be replaced only if its socket was closed or gone within 60 s of th
 **Cost and limits.** A client that notices the close only after 45 to 60 s, or after a reboot of the gateway's host, counts for 24 h. Further restarts no longer
 extend that. A gateway with TCP clients saves its state every 15 s. A client that has closed its socket and has not reconnected is still indistinguishable from one that has,
 and in a new network namespace every old socket looks closed.
+
+## After a long outage
+
+An independent tester (a model) stopped a gateway for 62 s. Its client reconnected, wrote and ended, and `volume detach` was still refused. That is a cost of this fix, and stays.
+Once the kernel has discarded the old socket, "A reconnects" and "A is idle, and B on its host writes" give the gateway the same input: NBD has no client identity, and
+A's half-closed socket sends nothing. One of the two must get the wrong answer, and a refusal that `--force` overrides is the harmless one.

@@ -9,6 +9,10 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <fstream>
+#include <random>
+#include <sstream>
+
 #include "daemon/file_audit_log.h"
 #include "daemon/heap_reserve.h"
 #include "daemon/service_manager.h"
@@ -108,6 +112,17 @@ Result<> describe_process(LedgerOptions& options) {
   return read_file("/proc/sys/kernel/random/boot_id").map([&](std::string boot_id) {
     options.boot_id = std::move(boot_id);
   });
+}
+
+// The file need not be durable, because a stamp is otherwise only in a guest's memory.
+void replace_process_stamp(const std::filesystem::path& path, GatewayOptions& options) {
+  // The removal keeps a later process from trusting that stamp, even if the write fails.
+  if (const std::string text = read_file(path).value_or(""); unlink(path.c_str()) == 0) {
+    std::istringstream(text) >> options.previous_process_stamp;
+  }
+  std::random_device device;
+  options.process_stamp = std::uniform_int_distribution<uint64_t>(1)(device);
+  std::ofstream(path) << options.process_stamp << '\n';
 }
 
 constexpr uint64_t kMaxNetworkThreadCount = 16;
@@ -268,6 +283,7 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
     return tl::unexpected(resources.error());
   }
   gateway.predecessor_session_id = successor ? successor->get_offer().session_id() : 0;
+  replace_process_stamp(data_directory / "process.stamp", gateway);
   store_name_cache(data_directory / "addresses.cache");
   const Runtime runtime = (*process)->get_runtime();
   AtomicStateFile state_file(loop, data_directory / "gateway.state");

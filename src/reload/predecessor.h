@@ -71,7 +71,7 @@ class Predecessor {
   Message offer_message_;
   DescriptorList offer_descriptors_;
   std::deque<Unit> units_;  // That this process still owns, in the order of their attempts.
-  std::deque<Unit> deferred_units_;  // These follow once `units_` is empty.
+  std::deque<Unit> deferred_units_;     // These follow once `units_` is empty.
   size_t remaining_attempt_count_ = 0;  // Of short drains.
   bool can_move_output_ = false;
   bool has_queued_last_unit_ = false;

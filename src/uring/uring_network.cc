@@ -275,7 +275,7 @@ Result<std::unique_ptr<Listener>> adopt_listener(UringEventLoop& loop, int numbe
                       "inherited descriptor={} is not a listening Unix socket", number);
   }
   return UringListener::start_accepting(loop, std::move(descriptor), address, std::move(on_accept),
-                                         /*is_inherited=*/true);
+                                        /*is_inherited=*/true);
 }
 
 Result<std::unique_ptr<Listener>> create_listener(UringEventLoop& loop, const std::string& address,
@@ -298,7 +298,7 @@ Result<std::unique_ptr<Listener>> create_listener(UringEventLoop& loop, const st
   getsockname(descriptor.get(), reinterpret_cast<sockaddr*>(&bound_address.storage),
               &bound_address.size);
   return UringListener::start_accepting(loop, std::move(descriptor), bound_address,
-                                         std::move(on_accept));
+                                        std::move(on_accept));
 }
 
 }  // namespace

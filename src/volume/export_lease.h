@@ -64,11 +64,11 @@ class ExportLease {
   // exports refuse the plain names until it has been called and destroyed.
   virtual Callback<> defer_clean_end() { return nullptr; }
 
-  // For a client that was admitted by the export's plain name. Reports whether it is the only one
-  // that may use that name again: at once, and then within each change, until the result is
-  // destroyed. With `was_sole_client`, it was so when the gateway's previous process ended.
-  virtual std::shared_ptr<void> subscribe_to_sole_use(bool /*was_sole_client*/,
-                                                      Callback<bool> /*on_change*/) {
+  // For a client that was admitted by the export's plain name. Reports a stamp, which is nonzero
+  // while no other client may use that name: at once, and then within each change, until the result
+  // is destroyed. `previous_stamp` is zero, or the last that an earlier process has reported.
+  virtual std::shared_ptr<void> subscribe_to_sole_use(uint64_t /*previous_stamp*/,
+                                                      Callback<uint64_t> /*on_change*/) {
     return nullptr;
   }
 };

@@ -528,16 +528,10 @@ def test_connection_with_a_deleted_base_survives(cluster: Cluster, is_recreated:
     assert is_plain_name_clean(cluster, "other")
     with pytest.raises(nbd.Error, match="block-status: command failed"):
         handle.block_status(MIB, 0, lambda *_: 0)
-
-    def can_open_base() -> bool:
-        with contextlib.suppress(nbd.Error):
-            NbdClient(cluster, "disk@base").handle.shutdown()
-            return True
-        return False
-
-    assert not can_open_base()
+    with pytest.raises(nbd.Error):
+        connect_new_client(cluster.get_nbd_socket(), "disk@base")
     handle.shutdown()
-    wait_until(can_open_base, "the deleted base has no possible client")
+    NbdClient(cluster, "disk@base").handle.shutdown()
     assert is_plain_name_clean(cluster, "disk")
 
 

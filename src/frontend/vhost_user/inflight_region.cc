@@ -97,8 +97,8 @@ uint64_t InflightRegion::load_sole_use_stamp() const {
   return load_shared<uint64_t>(mapping_->bytes.data() + kSoleUseStampOffset);
 }
 
-void InflightRegion::store_sole_use_stamp(uint64_t gateway_id) const {
-  store_shared<uint64_t>(mapping_->bytes.data() + kSoleUseStampOffset, gateway_id);
+void InflightRegion::store_sole_use_stamp(uint64_t stamp) const {
+  store_shared<uint64_t>(mapping_->bytes.data() + kSoleUseStampOffset, stamp);
 }
 
 Result<InflightLog> InflightRegion::get_log(uint32_t queue_index, uint16_t queue_size) const {

@@ -45,10 +45,9 @@ class InflightRegion {
 
   // Of the attachment for which the region was created.
   ExportToken get_token() const { return header_.token; }
-  // Zero, or the OwnerTable::get_gateway_id() of a process for which the region's holder is the
-  // only possible client of the attachment's plain name.
+  // Of ExportLease::subscribe_to_sole_use().
   uint64_t load_sole_use_stamp() const;
-  void store_sole_use_stamp(uint64_t gateway_id) const;
+  void store_sole_use_stamp(uint64_t stamp) const;
   const SharedMapping& get_mapping() const { return *mapping_; }
   Result<InflightLog> get_log(uint32_t queue_index, uint16_t queue_size) const;
 

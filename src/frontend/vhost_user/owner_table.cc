@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <random>
 #include <sstream>
 #include <tuple>
 #include <utility>
@@ -16,12 +15,6 @@ namespace {
 
 constexpr const char* kExtension = ".owner";
 constexpr const char* kHandshakeExtension = ".handshake";
-constexpr const char* kGatewayIdFileName = ".gateway-id";
-
-uint64_t generate_gateway_id() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>(1)(device);
-}
 
 std::string make_file_name(const std::string& export_name, const char* extension = kExtension) {
   return export_name.substr(get_plain_name(export_name).size() + 1) + extension;
@@ -37,14 +30,7 @@ bool is_same_process(const ClientAddress& first, const ClientAddress& second) {
 }
 
 OwnerTable::OwnerTable(UringEventLoop& loop, std::filesystem::path directory)
-    : loop_(loop), directory_(std::move(directory)), gateway_id_(generate_gateway_id()) {
-  // The removal keeps a later process from trusting that id, even if the new one cannot be saved.
-  const std::filesystem::path id_path = directory_ / kGatewayIdFileName;
-  if (const std::string text = read_file(id_path).value_or(""); unlink(id_path.c_str()) == 0) {
-    std::istringstream(text) >> previous_gateway_id_;
-  }
-  std::ignore = replace_file(id_path, fmt::format("{}\n", gateway_id_));
-
+    : loop_(loop), directory_(std::move(directory)) {
   std::error_code error;
   for (std::filesystem::directory_iterator file(directory_, error), end; file != end;
        file.increment(error)) {

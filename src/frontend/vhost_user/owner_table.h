@@ -26,11 +26,6 @@ class OwnerTable {
   // Blocks to read the files.
   OwnerTable(UringEventLoop& loop, std::filesystem::path directory);
 
-  // Random for each process of the gateway, and not zero.
-  uint64_t get_gateway_id() const { return gateway_id_; }
-  // True only for the id of the last process that has used the directory before this one.
-  bool is_previous_gateway(uint64_t id) const { return id != 0 && id == previous_gateway_id_; }
-
   // `export_name` has a token. The owner does not change while the result exists. After null,
   // repeat the call.
   Result<std::shared_ptr<void>> claim_attachment(const std::string& export_name,
@@ -64,8 +59,6 @@ class OwnerTable {
 
   UringEventLoop& loop_;
   std::filesystem::path directory_;
-  uint64_t gateway_id_;
-  uint64_t previous_gateway_id_ = 0;
   std::map<std::string, Entry> entries_;        // By file name.
   std::set<std::string> handshake_file_names_;  // Of the evidence that is in no file.
   std::mutex mutex_;

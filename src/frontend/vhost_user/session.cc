@@ -344,11 +344,8 @@ void Session::start_sole_use_stamp(bool is_reconnection) {
     return;
   }
   sole_use_subscription_ = export_->subscribe_to_sole_use(
-      is_reconnection && context_.owners.is_previous_gateway(region->load_sole_use_stamp()),
-      [this](bool is_sole_client) {
-        settings_.get_inflight_region()->store_sole_use_stamp(
-            is_sole_client ? context_.owners.get_gateway_id() : 0);
-      });
+      is_reconnection ? region->load_sole_use_stamp() : 0,
+      [this](uint64_t stamp) { settings_.get_inflight_region()->store_sole_use_stamp(stamp); });
 }
 
 // Call before this process loses the region, and so could no longer clear its stamp.

@@ -35,6 +35,8 @@ GatewayController::GatewayController(Environment environment, ClusterId cluster_
   exports_.get_users().on_change = lifetime_.bind([this] { state_file_.mark_changed(); });
   exports_.get_users().is_socket_open_at_peer = environment_.options.is_socket_open_at_peer;
   exports_.get_users().get_time = [&loop = runtime_.loop] { return loop.get_time(); };
+  exports_.get_plain_names().set_process_stamps(environment_.options.process_stamp,
+                                                environment_.options.previous_process_stamp);
   context_.checks_snapshot_names = true;
   exports_.get_keys().set_cache(environment_.options.key_cache);
   version_subscription_ =

@@ -26,6 +26,9 @@ struct GatewayOptions {
   std::function<bool(uint32_t process_id)> is_process_running = [](uint32_t) { return true; };
   std::function<bool(const std::string& socket_id)> is_socket_open_at_peer =
       [](const std::string&) { return true; };
+  // Random for this process, and for the last one before it. Zero if unknown.
+  uint64_t process_stamp = 0;
+  uint64_t previous_process_stamp = 0;
   uint64_t predecessor_session_id = 0;  // Nonzero for the successor of a reload.
 };
 

@@ -144,13 +144,13 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
                                          [&context = session_->context_] { context.on_change(); });
   }
 
-  std::shared_ptr<void> subscribe_to_sole_use(bool was_sole_client,
-                                              Callback<bool> on_change) override {
+  std::shared_ptr<void> subscribe_to_sole_use(uint64_t previous_stamp,
+                                              Callback<uint64_t> on_change) override {
     // A process of release 0.3.0 could serve in between, and would leave no trace.
     if (session_->context_.pool.get_runtime().versions.get_cluster_version() <= kRelease03Version) {
       return nullptr;
     }
-    return plain_names_.subscribe_to_sole_use(token_, was_sole_client, std::move(on_change));
+    return plain_names_.subscribe_to_sole_use(token_, previous_stamp, std::move(on_change));
   }
 
   std::vector<std::string> list_base_names() const override {
@@ -210,10 +210,9 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
     const auto base =
         std::ranges::find(snapshots, get_plain_name(name), &proto::SnapshotExport::name);
     const auto held = held_snapshots_.find(name);
-    const bool is_found =
-        base != snapshots.end() && is_base(*base) &&
-        matches_export_token(name, compute_base_token(base->epoch())) &&
-        (held == held_snapshots_.end() || held->second->second == base->epoch());
+    const bool is_found = base != snapshots.end() && is_base(*base) &&
+                          matches_export_token(name, compute_base_token(base->epoch())) &&
+                          (held == held_snapshots_.end() || held->second->second == base->epoch());
     return is_found ? &*base : nullptr;
   }
   void hold_snapshot(const std::string& name, SnapshotEpoch epoch) {

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "simio/expected_failure.h"
+
 namespace steadydisk {
 namespace {
 
@@ -107,6 +109,13 @@ TEST_F(TcpUserTest, ExpiredSocketIsNoEvidenceOfAClose) {
   restart_gateway(nullptr);
   advance_time(1h);
   EXPECT_THAT(users.get_awaited_users(), IsEmpty());
+}
+
+TEST_F(TcpUserTest, ClientThatReconnectsAfterALongOutageCountsOnce) {
+  open_ids.clear();
+  now += kClosedSocketLifetime;
+  restart_gateway(nullptr);
+  run_expected_failure([&] { EXPECT_EQ(count_users_after_write(), 0); });
 }
 
 TEST_F(TcpUserTest, RebootIsNoEvidenceOfAClose) {

@@ -101,16 +101,20 @@ void PlainNameTable::remove_connection(Usage& usage, bool is_clean) {
   usage.report_sole_use();
 }
 
-std::shared_ptr<void> PlainNameTable::subscribe_to_sole_use(ExportToken token, bool was_sole_client,
-                                                            Callback<bool> on_change) {
+std::shared_ptr<void> PlainNameTable::subscribe_to_sole_use(ExportToken token,
+                                                            uint64_t previous_stamp,
+                                                            Callback<uint64_t> on_change) {
   const auto entry = usages_.find(token);
   if (entry == usages_.end()) {
     return nullptr;
   }
   Usage& usage = *entry->second;
-  const auto subscription = std::make_shared<Callback<bool>>(std::move(on_change));
+  const auto subscription = std::make_shared<Callback<bool>>(
+      [stamp = process_stamp_, on_change = std::move(on_change)](bool is_sole_client) mutable {
+        on_change(is_sole_client ? stamp : 0);
+      });
   usage.on_sole_use_change = subscription;
-  usage.is_inherited &= !was_sole_client;
+  usage.is_inherited &= previous_stamp == 0 || previous_stamp != previous_process_stamp_;
   usage.report_sole_use();
   return subscription;
 }

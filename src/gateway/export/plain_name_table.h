@@ -54,9 +54,14 @@ class PlainNameTable {
   // Removes a connection once the result is destroyed. Its end is clean if the result has run.
   static Callback<> defer_removal(std::vector<UsagePointer> usages,
                                   std::function<void()> on_removed);
+  // As in GatewayOptions.
+  void set_process_stamps(uint64_t stamp, uint64_t previous_stamp) {
+    process_stamp_ = stamp;
+    previous_process_stamp_ = previous_stamp;
+  }
   // As in ExportLease. It replaces the previous subscription of `token`.
-  std::shared_ptr<void> subscribe_to_sole_use(ExportToken token, bool was_sole_client,
-                                              Callback<bool> on_change);
+  std::shared_ptr<void> subscribe_to_sole_use(ExportToken token, uint64_t previous_stamp,
+                                              Callback<uint64_t> on_change);
   // Adds `clean_mark_ids`.
   void report_clean_marks(proto::GatewayHeartbeat& heartbeat) const;
 
@@ -75,6 +80,8 @@ class PlainNameTable {
   void bind_mark(const proto::ExportMark& mark);
 
   uint64_t cluster_id_;
+  uint64_t process_stamp_ = 0;
+  uint64_t previous_process_stamp_ = 0;
   proto::ExportMarks marks_;
   bool are_marks_from_manager_ = false;
   bool are_new_exports_inherited_ = false;
