@@ -268,7 +268,7 @@ def test_increment_omits_the_holes_of_wide_trims(cluster: Cluster) -> None:
 
 
 def test_encrypted_volume_imports_a_trim_of_the_partial_last_block_of_its_base(
-        cluster: Cluster, make_cluster: Callable[[], Cluster]) -> None:
+        cluster: Cluster, make_cluster: Callable[[str], Cluster]) -> None:
     cluster.create_attached_volume("disk", MIB + 512)
     cluster.write_export("disk", b"a" * (MIB + 512))
     cluster.run_command("snapshot", "create", "disk@base")
@@ -280,7 +280,7 @@ def test_encrypted_volume_imports_a_trim_of_the_partial_last_block_of_its_base(
     cluster.run_command("snapshot", "export", "disk@base", full)
     cluster.run_command("snapshot", "export", "disk@next", increment, "--from", "base")
 
-    target = make_cluster()
+    target = make_cluster("target")
     target.start_cluster(nodes=3, capacity="64MiB", tls=True, is_encrypted=True)
     target.run_command("snapshot", "import", full, "disk")
     target.run_command("volume", "resize", "disk", "--size", 2 * MIB)
