@@ -15,7 +15,10 @@ If a first start finds another hash, the barrier's query gets a size that is one
 | Change the size twice at every migration | Each guest would see its disk shrink for a moment. |
 | Report a wrong size when QEMU creates the device | It stays wrong if the gateway restarts before the guest resumes. |
 
-**Test.** `test_guest_sees_a_resize_from_before_its_paused_migration`.
+A second tester (a model) reloaded the gateway between the start and the barrier, and the successor did not know of the hash. It now reads the rings again,
+which keep it until the admission.
+
+**Test.** `test_guest_sees_a_resize_from_before_its_paused_migration` and `TransferTest.SuccessorAnnouncesAResizeThatAResumingGuestHasMissed`.
 
 **Cost and limits.** The guest can see the intermediate size, which is at least its old one. The fix needs a driver with event indexes, as Linux's is, and a gateway that
 was running at the pause. It misses a growth by a multiple of 32,749 sectors.

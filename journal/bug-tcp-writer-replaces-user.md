@@ -20,8 +20,8 @@ An entry can be replaced only if its socket was closed or gone within 60 s of th
 `test_tcp_client_that_reads_between_reloads_counts_once`.
 
 **Cost and limits.** A client that notices the close only after 45 to 60 s, or after a reboot of the gateway's host, counts for 24 h. Further restarts no longer
-extend that. A gateway with TCP clients saves its state every 15 s. A client that has closed its socket and has not reconnected is still indistinguishable from one that has,
-and in a new network namespace every old socket looks closed.
+extend that. A gateway with TCP clients saves its state every 15 s. A client that has closed its socket and has not reconnected is still indistinguishable from one that has.
+In a new network namespace every old socket looked closed, so the id includes the namespace's cookie (`TcpSocketStateTest`).
 
 ## After a long outage
 

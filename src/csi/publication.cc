@@ -114,9 +114,8 @@ CallResult<> unpublish_volume(ClusterClient cluster,
       if (!has_code(result, grpc::FAILED_PRECONDITION)) {
         return result;
       }
-    } else if (request.node_id() == volume->info.released_gateway()) {
-      return {};
-    } else if (!volume->info.has_pending_fence()) {
+    } else if (!volume->info.has_pending_fence() ||
+               request.node_id() == volume->info.released_gateway()) {
       if (!volume->info.standby_gateway().empty()) {
         return {};
       }

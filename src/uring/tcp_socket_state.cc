@@ -8,6 +8,7 @@
 #include <sys/socket.h>
 
 #include <cerrno>
+#include <cstdint>
 #include <cstring>
 
 namespace steadydisk {
@@ -25,9 +26,17 @@ void copy_endpoint(const sockaddr_storage& address, void* host, __be16& port) {
   }
 }
 
+// Unique within one boot.
+std::string get_namespace_cookie(const FileDescriptor& socket) {
+  std::string cookie(sizeof(uint64_t), '\0');
+  socklen_t size = cookie.size();
+  getsockopt(socket.get(), SOL_SOCKET, SO_NETNS_COOKIE, cookie.data(), &size);
+  return cookie;
+}
+
 }  // namespace
 
-// The id is the request of sock_diag(7) for that socket.
+// The id is the request of sock_diag(7) for that socket, followed by its network namespace.
 std::string make_socket_id(const FileDescriptor& socket) {
   sockaddr_storage local{};
   sockaddr_storage peer{};
@@ -46,7 +55,8 @@ std::string make_socket_id(const FileDescriptor& socket) {
     request.id.idiag_if = reinterpret_cast<const sockaddr_in6&>(peer).sin6_scope_id;
   }
   request.id.idiag_cookie[0] = request.id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
-  return {reinterpret_cast<const char*>(&request), sizeof(request)};
+  return std::string(reinterpret_cast<const char*>(&request), sizeof(request)) +
+         get_namespace_cookie(socket);
 }
 
 bool is_socket_open_at_peer(const std::string& socket_id) {
@@ -67,7 +77,8 @@ bool is_socket_open_at_peer(const std::string& socket_id) {
   socket_id.copy(reinterpret_cast<char*>(&request.body), sizeof(request.body));
   // The kernel replies within send().
   const FileDescriptor netlink(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
-  if (send(netlink.get(), &request, sizeof(request), 0) < 0 ||
+  if (!socket_id.ends_with(get_namespace_cookie(netlink)) ||
+      send(netlink.get(), &request, sizeof(request), 0) < 0 ||
       recv(netlink.get(), &reply, sizeof(reply), MSG_DONTWAIT) < 0) {
     return true;
   }

@@ -182,8 +182,11 @@ class UringListener final : public TransferableListener {
     }
     FileDescriptor descriptor = create_nonblocking_socket(address_);
     int error_number = bind_and_listen(descriptor, address_);
-    if (error_number == 0 && (error_number = add_to_epoll(shared_->epoll, descriptor)) != 0) {
-      unlink(path.c_str());
+    if (error_number == 0) {
+      error_number = add_to_epoll(shared_->epoll, descriptor);
+      if (error_number != 0) {
+        unlink(path.c_str());
+      }
     }
     if (error_number != 0) {
       file_warning_.log_warning(

@@ -45,6 +45,23 @@ def test_destination_is_unpublished_while_the_source_is_down(
         connect_new_client(cluster.get_nbd_socket("gateway-1"), export)
 
 
+def test_unpublication_cancels_a_migration_that_waits_for_its_dead_source(
+        cluster: ProcessCluster, controller: Controller) -> None:
+    volume_id = create_migrating_volume(controller)
+    cluster.kill_processes("gateway-0")
+    controller.unpublish_volume(volume_id, "gateway-1")
+    other = cluster.stack.enter_context(run_controller(cluster.config_path))
+    call = other.start_call("ControllerPublishVolume", volume_id=volume_id, node_id="gateway-1",
+                            volume_capability=SHARED_BLOCK, volume_context=MIGRATION)
+
+    def has_publication_ended() -> bool:
+        controller.unpublish_volume(volume_id, "gateway-1")
+        return bool(call.done())
+    wait_until(has_publication_ended, "the publication has ended")
+    assert call.code().name == "FAILED_PRECONDITION", call.details()
+    assert not cluster.query_json("volume", "show", "vm.0")["standby_gateway"]
+
+
 def test_delayed_migration_does_not_follow_the_unpublication(
         cluster: ProcessCluster, controller: Controller) -> None:
     relay = Relay(cluster.stack, cluster.manager_addresses[0])

@@ -295,7 +295,7 @@ Result<> Session::send_config(Message& message) {
   // QEMU 7.2 tells its guest only of a size that differs from its own, so the barrier's query gets
   // one between the old and the new size. announce_size() follows the admission.
   const bool needs_change = std::exchange(has_missed_resize_, false) && migration_check_ &&
-                            reported_size_ == export_->get_size();
+                            reported_size_.value_or(export_->get_size()) == export_->get_size();
   reported_size_ = export_->get_size() - (needs_change ? kSectorSize : 0);
   const virtio_blk_config config = make_device_config(*reported_size_);
   size_t offset = header->offset;

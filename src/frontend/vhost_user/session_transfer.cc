@@ -200,7 +200,8 @@ Result<> Session::import_connection(const VhostUserConnection& state,
   });
 }
 
-// Unlike a start, this checks no ring and marks no memory dirty: the connection has not ended.
+// Unlike a start, this checks no ring for stale memory and marks no memory dirty: the connection
+// has not ended.
 Result<> Session::import_queues(const VhostUserConnection& state) {
   for (uint32_t index = 0; index < settings_.get_queue_count(); ++index) {
     const Result<QueueSettings> queue = settings_.make_queue_settings(index);
@@ -209,6 +210,10 @@ Result<> Session::import_queues(const VhostUserConnection& state) {
     }
     if (export_ && std::ranges::count(state.started_queue_indexes(), index) > 0) {
       queues_.try_emplace(index, *queue_context_, *queue);
+      // A ring keeps its record of the size until the admission.
+      const auto ring = SplitRing::map_ring(queue->memory, queue->layout);
+      has_missed_resize_ |=
+          migration_check_ && ring && ring->has_other_known_size(export_->get_size());
     }
     if (std::ranges::count(state.flagged_queue_indexes(), index) > 0) {
       if (auto ring = SplitRing::map_ring(queue->memory, queue->layout)) {

@@ -64,6 +64,27 @@ TEST_F(TransferTest, StartContinuesAfterAMoveAtEachOfItsMessages) {
   EXPECT_THAT(list_pending_slots(), ElementsAre(3));
 }
 
+TEST_F(TransferTest, SuccessorAnnouncesAResizeThatAResumingGuestHasMissed) {
+  client =
+      make_client({.data_bytes = kDataBytes, .extra_protocol_features = kReplyAckProtocolFeature});
+  ASSERT_TRUE(client->connect_socket(get_path()) && client->read_config() &&
+              client->start_queues());
+  run_until([&] { return client->take_config_change(); });
+  run_loop();
+  ASSERT_TRUE(client->stop_queues());
+  client->discard_inflight_region();
+  volume.resize_volume(2 * kDataBytes);
+  ASSERT_TRUE(client->connect_socket(get_path()) && client->read_config() &&
+              client->start_queues());
+  replace_server();
+
+  // QEMU reads the size before it answers the barrier, and tells its guest only of a change.
+  EXPECT_EQ(client->read_config()->capacity, 2 * kDataBytes / kSectorSize - 1);
+  ASSERT_TRUE(client->take_config_change());
+  run_until([&] { return client->take_config_change(); });
+  EXPECT_EQ(client->read_config()->capacity, 2 * kDataBytes / kSectorSize);
+}
+
 TEST_F(TransferTest, SuccessorAnswersAStopAfterItsRequests) {
   submit_requests(VIRTIO_BLK_T_OUT, {0, 1, 2});
   complete_request(1);
