@@ -26,4 +26,5 @@ those disks has started, or is known to be unused:
 **Test.** `UnstartedDiskTest`. No test uses a real QEMU with two disks for it.
 
 **Cost and limits.** A disk that cannot start now stalls the migrated guest's other disks until it is detached. A guest with an unused disk waits
-5 s if the destination's gateway has restarted before it resumes. A disk on another gateway is still unknown until it starts.
+5 s if the destination's gateway has restarted before it resumes. A disk on another gateway is still unknown until it starts, and
+`GuestWaitsForADiskOnAnotherGateway` is an expected failure. Two gateways share only the guest's memory files, which QEMU passes only at a start.

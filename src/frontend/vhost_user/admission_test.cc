@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "frontend/vhost_user/server_fixture.h"
+#include "simio/expected_failure.h"
 #include "uring/socket_address.h"
 
 namespace steadydisk::vhost_user {
@@ -309,6 +310,26 @@ TEST_F(UnstartedDiskTest, DetachOfTheMissingDiskEndsTheWait) {
   connect_client(*client);
   volume.on_attachment_change({append_export_token("second", volumes.second.token), false});
   expect_service();
+}
+
+TEST_F(UnstartedDiskTest, GuestWaitsForADiskOnAnotherGateway) {
+  const std::string name = append_export_token("second", volumes.second.token);
+  second_client->close_socket();
+  volume.on_attachment_change({name, false});
+  const std::string directory = socket_directory + "/other";
+  std::filesystem::create_directory(directory);
+  const Server other_server(*loop, volumes.second, directory);
+  volumes.second.on_attachment_change({name, true});
+  run_until([&] {
+    return second_client->connect_socket(make_vhost_user_path(directory, "second")).has_value();
+  });
+  ASSERT_TRUE(second_client->read_config());
+  second_client->close_socket();
+
+  connect_client(*client);
+  answer_barriers();
+  run_loop();
+  run_expected_failure([&] { EXPECT_THAT(list_pending_slots(), IsEmpty()); });
 }
 
 // A signal can end a process at any boundary of a system call.
