@@ -16,4 +16,8 @@
 
 A client that left a reply unread was still closed, because unsent bytes could not move. After 4 s of a drain, the predecessor now cancels its send, and passes
 the rest to the successor (`test_reload_keeps_a_reader_with_unread_replies`). It does so only if the successor's `Hello` announces the field, because release 0.3.0 would
-drop those bytes. Both processes copy them on their event loops, so one transfer carries at most 256 MiB, and further connections are closed.
+drop those bytes.
+
+At first the bytes traveled with their connection, after the volume's writers had paused. An independent tester (a model) measured writes of 0.6 to 0.8 s beside 256 MiB of
+replies. They are now copied in parts of 256 KiB during the readers' own drain (`test_unread_replies_are_copied_before_a_writer_pauses`). The predecessor keeps its
+bytes, so a failed reload loses none. A connection that has written is copied while its consistency group is paused.

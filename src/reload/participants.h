@@ -81,6 +81,9 @@ class FrontEnd {
   virtual VolumeIds list_remote_volumes() const { return {}; }
   // Pauses exactly the selected connections. Returns the volumes with one that cannot move yet.
   virtual VolumeIds drain_connections(const DrainSelection& selection) = 0;
+  // Adds a part of the unsent replies of each connection that waits only for that. Returns their
+  // volumes.
+  virtual VolumeIds copy_output(Transfer& /*transfer*/) { return {}; }
   virtual void close_undrained_readers(const VolumeIds& /*volume_ids*/) {}
   // Removes every connection of these volumes. One that cannot move is closed.
   virtual void export_connections(const VolumeIds& volume_ids, Transfer& transfer,

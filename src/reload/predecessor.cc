@@ -22,6 +22,8 @@ constexpr Duration kDrainRetryDelay = 5ms;
 constexpr Duration kLongDrainTimeout = 5s;
 // A unit whose drain takes longer would delay the other deferred ones.
 constexpr Duration kMaxDeferrableDrainTime = 1s;
+// A long drain lasts at least this long after each copy of a part of its replies.
+constexpr Duration kOutputPartTimeout = 1s;
 
 bool contains_any(const VolumeIds& ids, const VolumeIds& candidate_ids) {
   return std::ranges::any_of(candidate_ids, [&](uint64_t id) { return ids.contains(id); });
@@ -190,6 +192,9 @@ void Predecessor::poll_long_drains() {
         participants_.core->suspend_limits(volume_id);
       }
     }
+    if (contains_any(copying_volume_ids_, unit.volume_ids)) {
+      unit.deadline = std::max(unit.deadline, now + kOutputPartTimeout);
+    }
     (unit.are_readers_drained ? selection.all_connection_ids : selection.reader_ids)
         .insert(unit.volume_ids.begin(), unit.volume_ids.end());
   }
@@ -216,7 +221,24 @@ void Predecessor::poll_long_drains() {
       front_end->close_undrained_readers(unit->volume_ids);
     }
   }
-  timer_.start(kDrainPollInterval, [this] { poll_long_drains(); });
+  if (!send_output_parts()) {
+    timer_.start(kDrainPollInterval, [this] { poll_long_drains(); });
+  }
+}
+
+// A copy of a reader's replies is part of its drain, and so pauses no writer.
+bool Predecessor::send_output_parts() {
+  Message message;
+  copying_volume_ids_.clear();
+  for (FrontEnd* front_end : participants_.front_ends) {
+    copying_volume_ids_.merge(front_end->copy_output(*message.mutable_transfer()));
+  }
+  if (copying_volume_ids_.empty()) {
+    return false;
+  }
+  state_ = State::kAwaitingReady;
+  channel_.send_message(message);
+  return true;
 }
 
 VolumeIds Predecessor::drain_volumes(const DrainSelection& selection) {

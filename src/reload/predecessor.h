@@ -53,6 +53,8 @@ class Predecessor {
   void start_drain();
   void poll_short_drain(Instant deadline);
   void poll_long_drains();
+  // Returns false if there is none.
+  bool send_output_parts();
   // Returns the selected volumes that have not drained.
   VolumeIds drain_volumes(const DrainSelection& selection);
   void finish_drain(const std::deque<Unit>::iterator& unit);
@@ -73,6 +75,7 @@ class Predecessor {
   std::deque<Unit> units_;  // That this process still owns, in the order of their attempts.
   std::deque<Unit> deferred_units_;     // These follow once `units_` is empty.
   size_t remaining_attempt_count_ = 0;  // Of short drains.
+  VolumeIds copying_volume_ids_;        // Of the last send_output_parts().
   bool can_move_output_ = false;
   bool has_queued_last_unit_ = false;
   Error failure_{ErrorCode::kUnavailable, "the successor has exited"};

@@ -50,6 +50,18 @@ void SendQueue::gather_vectors(std::vector<iovec>& vectors) const {
   }
 }
 
+std::string SendQueue::copy_bytes(size_t offset, size_t max_size) const {
+  std::string result;
+  for (auto segment = segments_.begin(); segment != segments_.end() && result.size() < max_size;
+       ++segment) {
+    const auto rest = segment->bytes.subspan(std::min(offset, segment->bytes.size()));
+    offset -= segment->bytes.size() - rest.size();
+    result.append(reinterpret_cast<const char*>(rest.data()),
+                  std::min(rest.size(), max_size - result.size()));
+  }
+  return result;
+}
+
 void SendQueue::remove_prefix(size_t size) {
   size_ -= size;
   while (size > 0 && size >= segments_.front().bytes.size()) {

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/buffer.h"
@@ -19,6 +20,8 @@ class SendQueue {
 
   // Replaces `vectors` with a prefix of the queue that one sendmsg() can take.
   void gather_vectors(std::vector<iovec>& vectors) const;
+  // Returns at most `max_size` bytes from `offset` on.
+  std::string copy_bytes(size_t offset, size_t max_size) const;
   void remove_prefix(size_t size);
 
  private:

@@ -397,16 +397,7 @@ bool Socket::is_releasable() const {
          (send_queue_.get_size() == 0 || (is_sending_paused_ && !is_sending_));
 }
 
-FileDescriptor Socket::release_descriptor(std::string& input, std::string& output) {
-  output.reserve(output.size() + send_queue_.get_size());
-  while (send_queue_.get_size() > 0) {
-    const size_t previous_size = output.size();
-    send_queue_.gather_vectors(send_vectors_);
-    for (const iovec& vector : send_vectors_) {
-      output.append(static_cast<const char*>(vector.iov_base), vector.iov_len);
-    }
-    send_queue_.remove_prefix(output.size() - previous_size);
-  }
+FileDescriptor Socket::release_descriptor(std::string& input) {
   for (const Buffer& buffer : backlog_) {
     input.append(reinterpret_cast<const char*>(buffer.data()), buffer.size());
   }

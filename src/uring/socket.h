@@ -44,7 +44,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   // As in TransferableConnection.
   void set_sending_paused(bool is_paused);
   bool is_releasable() const;
-  FileDescriptor release_descriptor(std::string& input, std::string& output);
+  const SendQueue& get_send_queue() const { return send_queue_; }
+  FileDescriptor release_descriptor(std::string& input);
   // No handler is called afterwards.
   void close_silently();
 

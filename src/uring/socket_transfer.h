@@ -17,9 +17,11 @@ class TransferableConnection : public Connection {
   virtual void set_sending_paused(bool is_paused) = 0;
   // True if no receive is pending, which requires a pause, and no send, which may.
   virtual bool is_releasable() const = 0;
+  // Returns a part of the unsent bytes. Call it only while is_releasable().
+  virtual std::string copy_output(size_t offset, size_t max_size) const = 0;
   // Closes the connection without its peer noticing. Appends the bytes that it has received, and
-  // that on_data has yet to get, to `input`, and the unsent bytes to `output`.
-  virtual FileDescriptor release_socket(std::string& input, std::string& output) = 0;
+  // that on_data has yet to get, to `input`. Discards the unsent bytes.
+  virtual FileDescriptor release_socket(std::string& input) = 0;
 };
 
 class TransferableListener : public Listener {

@@ -50,8 +50,11 @@ class UringConnection final : public TransferableConnection {
   PrefetchList* get_prefetch_list() override { return &socket_->get_prefetch_list(); }
   bool is_releasable() const override { return socket_->is_releasable(); }
   void set_sending_paused(bool is_paused) override { socket_->set_sending_paused(is_paused); }
-  FileDescriptor release_socket(std::string& input, std::string& output) override {
-    return socket_->release_descriptor(input, output);
+  std::string copy_output(size_t offset, size_t max_size) const override {
+    return socket_->get_send_queue().copy_bytes(offset, max_size);
+  }
+  FileDescriptor release_socket(std::string& input) override {
+    return socket_->release_descriptor(input);
   }
 
  private:

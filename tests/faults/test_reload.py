@@ -560,3 +560,27 @@ def test_tcp_client_is_served_while_another_volume_delays_a_reload(
                 time.sleep(0.05)
         # The unread reply moves after 4 s. A slow machine only raises this duration.
         assert time.monotonic() - start_time >= 4
+
+
+def test_unread_replies_are_copied_before_a_writer_pauses(cluster: Cluster) -> None:
+    data = os.urandom(16 * MIB)
+    cluster.create_attached_volume("disk", len(data))
+    writer = NbdClient(cluster, "disk")
+    writer.write_range(data)
+    cluster.run_command("snapshot", "create", "disk@base")
+    reader = NbdClient(cluster, "disk@base")
+    buffer = nbd.Buffer(len(data))
+    cookie = reader.handle.aio_pread(buffer, 0)
+    assert select.select([reader.handle.aio_get_fd()], [], [], TIMEOUT_SECONDS)[0]
+
+    for is_killed in (True, False):
+        reload = SteppedReload(cluster)
+        while len(reload.relayed_bytes) < MIB:
+            reload.run_step()
+        assert not reload.has_moved_client("disk")
+        writer.write_range(bytes(BLOCK_SIZE))
+        if is_killed:
+            reload.signal_process("successor", signal.SIGKILL)
+        assert (reload.finish_reload() != "") == is_killed
+    reader.wait_for_reply(cookie)
+    assert buffer.to_bytearray() == data

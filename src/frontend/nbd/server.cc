@@ -19,9 +19,6 @@ namespace steadydisk {
 namespace nbd {
 namespace {
 
-// Of one Transfer. Copying more could take so long that the other process of the reload gives up.
-constexpr size_t kMaxMovedOutputBytes = size_t{256} << 20;
-
 class Server final : public NbdServer {
  public:
   Server(EventLoop& loop, VolumeDirectory& directory, const NbdLimits& limits,
@@ -44,6 +41,7 @@ class Server final : public NbdServer {
 
   // A TCP listener is closed meanwhile, so that the successor can have another address.
   void set_suspended(bool is_suspended) override {
+    imported_outputs_.clear();
     get_unix_listener().set_suspended(is_suspended);
     for (Endpoint& endpoint : std::span(endpoints_).subspan(1)) {
       endpoint.listener.reset();
@@ -96,6 +94,17 @@ class Server final : public NbdServer {
     return busy_ids;
   }
 
+  reload::VolumeIds copy_output(reload::Transfer& transfer) override {
+    reload::VolumeIds volume_ids;
+    for (auto& [id, session] : sessions_) {
+      if (proto::reload::OutputPart* part = session.copy_output_part(transfer)) {
+        part->set_output_id(id);
+        volume_ids.insert(session.get_volume_id());
+      }
+    }
+    return volume_ids;
+  }
+
   void close_undrained_readers(const reload::VolumeIds& volume_ids) override {
     for (auto entry = sessions_.begin(); entry != sessions_.end();) {
       auto& [id, session] = *entry++;
@@ -112,17 +121,16 @@ class Server final : public NbdServer {
   void export_connections(const reload::VolumeIds& volume_ids, reload::Transfer& transfer,
                           reload::DescriptorList& descriptors) override {
     std::vector<SessionId> removed_ids;
-    size_t output_bytes = 0;
     for (auto& [id, session] : sessions_) {
       if (!volume_ids.contains(session.get_volume_id())) {
         continue;
       }
       removed_ids.push_back(id);
       session.await_reconnection();
-      if (!session.is_remote() && session.is_drained() &&
-          output_bytes + session.get_unsent_bytes() <= kMaxMovedOutputBytes) {
-        output_bytes += session.get_unsent_bytes();
-        session.export_connection(*transfer.add_nbd_connections(), descriptors);
+      if (!session.is_remote() && session.is_drained()) {
+        proto::reload::NbdConnection& state = *transfer.add_nbd_connections();
+        state.set_output_id(session.has_copied_output() ? id : 0);
+        session.export_connection(state, descriptors);
       }
     }
     for (const SessionId id : removed_ids) {
@@ -132,6 +140,13 @@ class Server final : public NbdServer {
 
   bool import_connections(const reload::Transfer& transfer,
                           reload::DescriptorList& descriptors) override {
+    for (const proto::reload::OutputPart& part : transfer.output_parts()) {
+      std::vector<Buffer>& output = imported_outputs_[part.output_id()];
+      if (part.is_first()) {
+        output.clear();
+      }
+      output.push_back(Buffer::copy_from(std::as_bytes(std::span(part.data()))));
+    }
     bool has_imported_all = true;
     for (const proto::reload::NbdConnection& state : transfer.nbd_connections()) {
       if (const Result<> result = import_connection(state, descriptors); !result) {
@@ -171,7 +186,7 @@ class Server final : public NbdServer {
       const SessionId id = next_session_id_++;
       sessions_.try_emplace(
           id, context_, std::move(connection), [this, id] { close_session(id); }, std::move(target),
-          state);
+          state, std::move(imported_outputs_[state.output_id()]));
       sessions_.at(id).resume_input();
     });
   }
@@ -207,6 +222,7 @@ class Server final : public NbdServer {
   SessionId next_session_id_ = 1;
   std::map<SessionId, Session> sessions_;
   std::vector<Endpoint> endpoints_;
+  std::map<uint64_t, std::vector<Buffer>> imported_outputs_;  // By output_id, during a takeover.
 };
 
 }  // namespace

@@ -22,6 +22,7 @@
 
 namespace steadydisk::proto::reload {
 class NbdConnection;
+class OutputPart;
 }  // namespace steadydisk::proto::reload
 
 namespace steadydisk::nbd {
@@ -42,7 +43,7 @@ class Session final : private WriterOrder::Source {
   Session(const Context& context, std::unique_ptr<Connection> connection, Callback<> on_finished);
   // Continues a predecessor's connection, from resume_input() on.
   Session(const Context& context, std::unique_ptr<Connection> connection, Callback<> on_finished,
-          Export target, const proto::reload::NbdConnection& state);
+          Export target, const proto::reload::NbdConnection& state, std::vector<Buffer> output);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
@@ -63,9 +64,11 @@ class Session final : private WriterOrder::Source {
   uint64_t get_volume_id() const;
   void set_draining(bool is_draining, bool can_move_output);
   // True if it reads no input, and has the reply to every request that it has submitted. Those are
-  // sent, or can move.
+  // sent or copied.
   bool is_drained() const;
-  size_t get_unsent_bytes() const { return connection_->get_queued_bytes(); }
+  // Sets all fields of an added part but its id. Adds none unless only that copy delays the drain.
+  proto::reload::OutputPart* copy_output_part(proto::reload::Transfer& transfer);
+  bool has_copied_output() const { return copied_output_bytes_ > 0; }
   // Call before a reload removes the session. Its client then stays a user of the export.
   void await_reconnection();
   // For a drained session on the Unix socket, which must then be destroyed.
@@ -118,6 +121,7 @@ class Session final : private WriterOrder::Source {
   bool await_saved_end();
   void update_pause();
   bool is_paused_by_drain() const;
+  bool is_quiescent() const;
   void inspect_socket();
   void start_lingering();
   bool is_socket_drained() const;
@@ -170,7 +174,8 @@ class Session final : private WriterOrder::Source {
   Instant input_time_;          // The earliest at which the current input may have arrived.
   Instant request_input_time_;  // Of the header of `request_`.
   Instant last_drain_time_;
-  Instant drain_start_time_;  // Of a reload's drain.
+  Instant drain_start_time_;        // Of a reload's drain.
+  size_t copied_output_bytes_ = 0;  // The successor has this prefix of the unsent bytes.
 
   bool is_blocked_ = false;
   bool is_paused_ = false;

@@ -19,21 +19,24 @@ constexpr size_t kMaxCopiedPayloadBytes = 128 << 10;
 constexpr Duration kPayloadTimeout = 1s;
 // So are the replies, until shortly before the reload would close the connection.
 constexpr Duration kReplyTimeout = 4s;
+// Both processes copy a part on their event loops.
+constexpr size_t kMaxOutputPartBytes = 256 << 10;
 
 }  // namespace
 
 Session::Session(const Context& context, std::unique_ptr<Connection> connection,
-                 Callback<> on_finished, Export target, const proto::reload::NbdConnection& state)
+                 Callback<> on_finished, Export target, const proto::reload::NbdConnection& state,
+                 std::vector<Buffer> output)
     : Session(context, std::move(connection), std::move(on_finished), std::move(target)) {
   start_transmission();
   const auto input = std::as_bytes(std::span(state.input()));
   backlog_.assign(input.begin(), input.end());
   is_blocked_ = true;
   progress_time_ = input_time_ = context.loop.get_time();
-  if (const auto output = std::as_bytes(std::span(state.output())); !output.empty()) {
-    account_.charge_request(output.size());
-    queue_reply(Packet(), output.size());
-    connection_->send(Buffer::copy_from(output));
+  for (Buffer& part : output) {
+    account_.charge_request(part.size());
+    queue_reply(Packet(), part.size());
+    connection_->send(std::move(part));
   }
   if (writer_ && state.has_mutated()) {
     writer_->allow_mutations();
@@ -51,10 +54,13 @@ void Session::set_draining(bool is_draining, bool can_move_output) {
     drain_start_time_ = context_.loop.get_time();
   }
   if (!is_remote() && (is_draining || is_draining_)) {
-    dynamic_cast<TransferableConnection&>(*connection_)
-        .set_sending_paused(is_draining && can_move_output && state_ != State::kDisconnecting &&
-                            executing_count_ == 0 &&
-                            drain_start_time_ + kReplyTimeout <= context_.loop.get_time());
+    const bool is_sending_paused = is_draining && can_move_output &&
+                                   state_ != State::kDisconnecting && executing_count_ == 0 &&
+                                   drain_start_time_ + kReplyTimeout <= context_.loop.get_time();
+    dynamic_cast<TransferableConnection&>(*connection_).set_sending_paused(is_sending_paused);
+    if (!is_sending_paused) {
+      copied_output_bytes_ = 0;
+    }
   }
   if (state_ != State::kDisconnecting &&
       (std::exchange(is_draining_, is_draining) || is_draining)) {
@@ -70,13 +76,26 @@ bool Session::is_paused_by_drain() const {
                                 payload_start_time_ + kPayloadTimeout <= context_.loop.get_time()));
 }
 
+bool Session::is_quiescent() const {
+  return is_draining_ && executing_count_ == 0 && state_ != State::kDisconnecting &&
+         is_paused_by_drain() &&
+         (is_remote() || dynamic_cast<TransferableConnection&>(*connection_).is_releasable());
+}
+
 bool Session::is_drained() const {
-  if (!is_draining_ || executing_count_ > 0 || state_ == State::kDisconnecting ||
-      !is_paused_by_drain()) {
-    return false;
+  return is_quiescent() && connection_->get_queued_bytes() == copied_output_bytes_;
+}
+
+proto::reload::OutputPart* Session::copy_output_part(proto::reload::Transfer& transfer) {
+  if (is_remote() || !is_quiescent() || is_drained()) {
+    return nullptr;
   }
-  return is_remote() ? connection_->get_queued_bytes() == 0
-                     : dynamic_cast<TransferableConnection&>(*connection_).is_releasable();
+  proto::reload::OutputPart* part = transfer.add_output_parts();
+  part->set_is_first(copied_output_bytes_ == 0);
+  part->set_data(dynamic_cast<TransferableConnection&>(*connection_)
+                     .copy_output(copied_output_bytes_, kMaxOutputPartBytes));
+  copied_output_bytes_ += part->data().size();
+  return part;
 }
 
 void Session::await_reconnection() {
@@ -114,9 +133,8 @@ void Session::export_connection(proto::reload::NbdConnection& state,
   }
   append_input(std::span(backlog_).subspan(backlog_offset_), 0);
   export_.registration.reset();  // The client has not ended, although its connection looks closed.
-  state.set_socket_descriptor(
-      descriptors.add_descriptor(dynamic_cast<TransferableConnection&>(*connection_)
-                                     .release_socket(input, *state.mutable_output())));
+  state.set_socket_descriptor(descriptors.add_descriptor(
+      dynamic_cast<TransferableConnection&>(*connection_).release_socket(input)));
 }
 
 Result<Export> reopen_export(const Session::Context& context,
