@@ -20,4 +20,5 @@ drop those bytes.
 
 At first the bytes traveled with their connection, after the volume's writers had paused. An independent tester (a model) measured writes of 0.6 to 0.8 s beside 256 MiB of
 replies. They are now copied in parts of 256 KiB during the readers' own drain (`test_unread_replies_are_copied_before_a_writer_pauses`). The predecessor keeps its
-bytes, so a failed reload loses none. A connection that has written is copied while its consistency group is paused.
+bytes, so a failed reload loses none. The tester also found that a client lost them if it had already sent `DISC`, which now moves as unread input.
+A connection that has written is copied while its consistency group is paused.

@@ -562,7 +562,9 @@ def test_tcp_client_is_served_while_another_volume_delays_a_reload(
         assert time.monotonic() - start_time >= 4
 
 
-def test_unread_replies_are_copied_before_a_writer_pauses(cluster: Cluster) -> None:
+@pytest.mark.parametrize("has_disconnected", [False, True])
+def test_unread_replies_are_copied_before_a_writer_pauses(
+        cluster: Cluster, has_disconnected: bool) -> None:
     data = os.urandom(16 * MIB)
     cluster.create_attached_volume("disk", len(data))
     writer = NbdClient(cluster, "disk")
@@ -571,12 +573,14 @@ def test_unread_replies_are_copied_before_a_writer_pauses(cluster: Cluster) -> N
     reader = NbdClient(cluster, "disk@base")
     buffer = nbd.Buffer(len(data))
     cookie = reader.handle.aio_pread(buffer, 0)
+    if has_disconnected:
+        reader.handle.aio_disconnect()
     assert select.select([reader.handle.aio_get_fd()], [], [], TIMEOUT_SECONDS)[0]
 
     for is_killed in (True, False):
         reload = SteppedReload(cluster)
         while len(reload.relayed_bytes) < MIB:
-            reload.run_step()
+            assert reload.run_step() != "exit"
         assert not reload.has_moved_client("disk")
         writer.write_range(bytes(BLOCK_SIZE))
         if is_killed:

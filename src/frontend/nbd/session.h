@@ -121,6 +121,7 @@ class Session final : private WriterOrder::Source {
   bool await_saved_end();
   void update_pause();
   bool is_paused_by_drain() const;
+  bool is_closing() const;
   bool is_quiescent() const;
   void inspect_socket();
   void start_lingering();

@@ -49,21 +49,24 @@ uint64_t Session::get_volume_id() const {
   return export_.volume && !export_.volume->has_ended() ? volume_id_ : reload::kNoVolumeId;
 }
 
+// Otherwise a disconnect command moves with the replies before it, and the successor repeats it.
+bool Session::is_closing() const {
+  return state_ == State::kDisconnecting && (is_remote() || connection_->get_queued_bytes() == 0);
+}
+
 void Session::set_draining(bool is_draining, bool can_move_output) {
   if (!is_draining_) {
     drain_start_time_ = context_.loop.get_time();
   }
   if (!is_remote() && (is_draining || is_draining_)) {
-    const bool is_sending_paused = is_draining && can_move_output &&
-                                   state_ != State::kDisconnecting && executing_count_ == 0 &&
+    const bool is_sending_paused = is_draining && can_move_output && executing_count_ == 0 &&
                                    drain_start_time_ + kReplyTimeout <= context_.loop.get_time();
     dynamic_cast<TransferableConnection&>(*connection_).set_sending_paused(is_sending_paused);
     if (!is_sending_paused) {
       copied_output_bytes_ = 0;
     }
   }
-  if (state_ != State::kDisconnecting &&
-      (std::exchange(is_draining_, is_draining) || is_draining)) {
+  if (!is_closing() && (std::exchange(is_draining_, is_draining) || is_draining)) {
     resume_time_ = context_.loop.get_time();
     update_pause();
   }
@@ -77,8 +80,7 @@ bool Session::is_paused_by_drain() const {
 }
 
 bool Session::is_quiescent() const {
-  return is_draining_ && executing_count_ == 0 && state_ != State::kDisconnecting &&
-         is_paused_by_drain() &&
+  return is_draining_ && executing_count_ == 0 && !is_closing() && is_paused_by_drain() &&
          (is_remote() || dynamic_cast<TransferableConnection&>(*connection_).is_releasable());
 }
 
