@@ -72,6 +72,7 @@ void Session::forget_removed_device() {
   channel_.reset();
   migration_check_.reset();
   flagged_rings_.clear();
+  end_sole_use_stamp();
   settings_ = DeviceSettings(settings_.get_mapper());
   has_owner_ = false;
   has_started_with_channel_ = false;
@@ -220,6 +221,9 @@ Result<> Session::handle_message(Message& message) {
         return {};
       }
       break;
+    case kSetInflightRegion:
+      end_sole_use_stamp();
+      break;
     case kGetInflightRegion:
       return message.parse_payload<InflightDescription>().and_then(
           [this](const InflightDescription& request) { return send_inflight_region(request); });
@@ -239,6 +243,7 @@ Result<> Session::handle_message(Message& message) {
   }
   if (type == kSetInflightRegion) {
     check_inflight_token();
+    start_sole_use_stamp(/*is_reconnection=*/true);
   } else if (type == kSetBackEndChannel) {
     open_channel();
     has_started_with_channel_ = false;
@@ -290,7 +295,7 @@ Result<> Session::send_config(Message& message) {
   // QEMU 7.2 tells its guest only of a size that differs from its own, so the barrier's query gets
   // one between the old and the new size. announce_size() follows the admission.
   const bool needs_change = std::exchange(has_missed_resize_, false) && migration_check_ &&
-                            reported_size_ == export_->get_size();
+                            reported_size_.value_or(export_->get_size()) == export_->get_size();
   reported_size_ = export_->get_size() - (needs_change ? kSectorSize : 0);
   const virtio_blk_config config = make_device_config(*reported_size_);
   size_t offset = header->offset;
@@ -327,6 +332,26 @@ void Session::check_inflight_token() {
   reopen_export(name);
   if (!export_) {
     log_warning(fmt::format("the device has stopped: its attachment {} has ended", name));
+  }
+}
+
+// A restart makes a plain name unclean, because any client may have used it. The stamp shows the
+// next process that none but this one has. It is cleared before another client is answered.
+void Session::start_sole_use_stamp(bool is_reconnection) {
+  const std::optional<InflightRegion>& region = settings_.get_inflight_region();
+  if (!region || !export_ || !on_clean_end_ || region->get_token() != export_->get_token() ||
+      plain_name_tokens_ != std::vector{export_->get_token()}) {
+    return;
+  }
+  sole_use_subscription_ = export_->subscribe_to_sole_use(
+      is_reconnection ? region->load_sole_use_stamp() : 0,
+      [this](uint64_t stamp) { settings_.get_inflight_region()->store_sole_use_stamp(stamp); });
+}
+
+// Call before this process loses the region, and so could no longer clear its stamp.
+void Session::end_sole_use_stamp() {
+  if (std::exchange(sole_use_subscription_, nullptr)) {
+    settings_.get_inflight_region()->store_sole_use_stamp(0);
   }
 }
 
@@ -588,6 +613,7 @@ void Session::announce_size() {
 }
 
 void Session::close_connection(const Error& error) {
+  end_sole_use_stamp();
   if (!is_closed_by_peer(*socket_) || error.code == ErrorCode::kInvalidArgument) {
     context_.connection_warning.log_warning(
         context_.loop.get_time(),

@@ -59,6 +59,7 @@ bool Session::is_exportable() const {
 }
 
 void Session::await_reconnection() {
+  end_sole_use_stamp();
   if (get_volume_id() != reload::kNoVolumeId) {
     export_->await_reconnection();
   }
@@ -155,6 +156,7 @@ Result<> Session::import_connection(const VhostUserConnection& state,
     plain_name_tokens_.assign(state.ended_tokens().begin(), state.ended_tokens().end());
     on_clean_end_ = context_.directory.import_ended_uses(plain_name_tokens_);
   }
+  start_sole_use_stamp(/*is_reconnection=*/false);
   if (export_ && state.has_migration_check()) {
     migration_check_ = MigrationCheck::resume_check(settings_.get_memory(), export_->get_token());
   }
@@ -198,7 +200,8 @@ Result<> Session::import_connection(const VhostUserConnection& state,
   });
 }
 
-// Unlike a start, this checks no ring and marks no memory dirty: the connection has not ended.
+// Unlike a start, this checks no ring for stale memory and marks no memory dirty: the connection
+// has not ended.
 Result<> Session::import_queues(const VhostUserConnection& state) {
   for (uint32_t index = 0; index < settings_.get_queue_count(); ++index) {
     const Result<QueueSettings> queue = settings_.make_queue_settings(index);
@@ -207,6 +210,10 @@ Result<> Session::import_queues(const VhostUserConnection& state) {
     }
     if (export_ && std::ranges::count(state.started_queue_indexes(), index) > 0) {
       queues_.try_emplace(index, *queue_context_, *queue);
+      // A ring keeps its record of the size until the admission.
+      const auto ring = SplitRing::map_ring(queue->memory, queue->layout);
+      has_missed_resize_ |=
+          migration_check_ && ring && ring->has_other_known_size(export_->get_size());
     }
     if (std::ranges::count(state.flagged_queue_indexes(), index) > 0) {
       if (auto ring = SplitRing::map_ring(queue->memory, queue->layout)) {
