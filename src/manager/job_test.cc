@@ -3,9 +3,11 @@
 #include <map>
 #include <set>
 
+#include "control/job_description.h"
 #include "manager/jobs/lineage_tracking.h"
 #include "manager/manager_fixture.h"
 #include "manager/worker_fake.h"
+#include "worker/retention.h"
 
 namespace steadydisk {
 namespace {
@@ -472,6 +474,102 @@ TEST_F(JobTest, RemovalExpectsTheBackupsThatItsSelectionHasListed) {
   EXPECT_THAT(get_state(wait_for_assignment()).backup_job_numbers(), ElementsAre(1, number));
 }
 
+TEST_F(JobTest, PruneKeepsALaterBackupAfterTheOffsetHasRisen) {
+  const uint64_t older_number = complete_backup("a");
+  worker_.supports_prune_stages = false;
+  world_.run_for(2s);
+  start_prune("selections { volume: 'v0' } keep_count: 0");
+  const uint64_t newer_number = complete_backup("b");
+  worker_.supports_prune_stages = true;
+  for (const int bit : {50, 51}) {
+    const auto [attempt_id, job] = wait_for_attempt();
+    proto::JobResult result = make_failed_result(ErrorCode::kFenced);
+    (*result.mutable_highest_job_numbers())[job.volumes(0).lineage()] = uint64_t{1} << bit;
+    worker_.finish_attempt(attempt_id, result);
+  }
+  const proto::LineageState state = get_state(wait_for_assignment());
+  repository::BackupListing listing;
+  for (const uint64_t number : {older_number, newer_number, uint64_t{1} << 50}) {
+    listing.backups.push_back({.id = {"lineage", number}});
+  }
+  listing = worker::omit_newer_backups(listing, state);
+  ASSERT_THAT(listing.backups, SizeIs(2));
+  EXPECT_EQ(listing.backups[0].id.number, older_number);
+  EXPECT_EQ(listing.backups[1].id.number, uint64_t{1} << 50);
+}
+
+TEST_F(JobTest, PruneLearnsOfTheFailedAndCancelledAttemptsOfAManualGroupBackup) {
+  ASSERT_EQ(get_failure("set_consistency_group { names: 'v0' names: 'v1' consistency_group: 'g' }"),
+            "");
+  ASSERT_EQ(get_failure("create_snapshots { snapshot: 'c' }"), "");
+  const uint64_t batch_id = start_backups("consistency_group: 'g' snapshots { snapshot: 'c' }");
+  const uint64_t failed_id = wait_for_attempt().first;
+  worker_.finish_attempt(failed_id, make_failed_result(ErrorCode::kUnavailable));
+  const uint64_t cancelled_id = wait_for_attempt().first;
+  ASSERT_EQ(get_failure(fmt::format("cancel_jobs {{ batch_id: {} }}", batch_id)), "");
+  world_.run_for(2s);
+  start_prune("selections { volume: 'v0' }");
+  const proto::JobAssignment prune = wait_for_assignment();
+  EXPECT_THAT(get_state(prune).failed_job_numbers(), ElementsAre(failed_id, cancelled_id));
+
+  proto::JobResult result;
+  (*result.mutable_pruned_lineages())[prune.job().volumes(0).lineage()]
+      .add_remaining_failed_job_numbers(failed_id);
+  worker_.finish_attempt(prune.attempt_id(), result);
+  start_prune("selections { volume: 'v0' }");
+  EXPECT_THAT(get_state(wait_for_assignment()).failed_job_numbers(), ElementsAre(failed_id));
+}
+
+TEST_F(JobTest, ScheduledGroupBackupContinuesWithoutADeletedSnapshot) {
+  worker_.slot_count = 0;
+  ASSERT_EQ(get_failure("set_consistency_group { names: 'v0' names: 'v1' consistency_group: 'g' }"),
+            "");
+  world_.run_for(2s);
+  ASSERT_EQ(get_failure("change_schedules { set_schedule { name: 's' consistency_group: 'g' "
+                        "interval_seconds: 60 keep_count: 1 repository: 'r' "
+                        "backup_keep_count: 1 } }"),
+            "");
+  proto::JobListing listing;
+  for (int count = 0; count < 90 && listing.jobs().empty(); ++count) {
+    world_.run_for(1s);
+    listing = run_request("list_jobs {}").job_listing();
+  }
+  const std::string subject = listing.jobs().at(0).subject();
+  const std::string snapshot = subject.substr(3, subject.find(' ') - 3);
+  ASSERT_EQ(get_failure("delete_snapshots { names { volume: 'v0' snapshot: '" + snapshot +
+                        "' } force: true }"),
+            "");
+  worker_.slot_count = 2;
+  const proto::Job job = wait_for_attempt().second;
+  EXPECT_EQ(format_job_subject(job), "v1@" + snapshot);
+  EXPECT_EQ(job.backup().group_volume_count(), 2);
+}
+
+TEST_F(JobTest, LineageOfAFormerVolumeNameIsAdoptedOnceAndPruned) {
+  start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+  const auto [attempt_id, backup] = wait_for_attempt();
+  worker_.finish_attempt(attempt_id);
+  const std::string current = backup.volumes(0).lineage();
+  const std::string former = make_lineage_prefix("old") + current.substr(current.find('-') + 1);
+  proto::JobResult result;
+  for (const char* number : {"/1", "/2"}) {
+    proto::BackupInfo& info = *result.mutable_page()->add_backups();
+    info.set_id(former + number);
+    info.set_volume("old");
+  }
+  worker_.slot_count = 1;
+  world_.run_for(2s);
+  const uint64_t batch_id = start_prune("selections {} keep_count: 3");
+  finish_removal(wait_for_assignment());
+  const proto::JobAssignment discovery = wait_for_assignment();
+  EXPECT_THAT(discovery.known_lineage_hashes(), ElementsAre(hash_lineage_name(current)));
+  worker_.finish_attempt(discovery.attempt_id(), result);
+  const proto::Job prune = wait_for_attempt().second;
+  EXPECT_EQ(prune.volumes().at(0).lineage(), former);
+  EXPECT_EQ(prune.prune().keep_count(), 3);
+  EXPECT_EQ(get_batch(batch_id).job_count(), 3);
+}
+
 TEST_F(JobTest, TruncatedSelectionIsContinued) {
   complete_backup("a");
   const uint64_t batch_id = start_prune("selections { volume: 'v0' } keep_count: 1");
@@ -727,6 +825,31 @@ TEST_F(JobTest, FailedScheduledBackupIsFollowedByAPrune) {
     worker_.finish_attempt(wait_for_attempt().first, make_failed_result(ErrorCode::kNoSpace));
   }
   EXPECT_TRUE(wait_for_attempt().second.has_prune());
+}
+
+TEST_F(JobTest, ExpiredBaseIsDeletedOnceALaterBackupReplacesIt) {
+  const auto list_scheduled_snapshots = [this] {
+    const proto::AdminReply reply = run_request("list_snapshots { volume: 'v0' }");
+    std::vector<std::string> names;
+    for (const auto& snapshot : reply.snapshots()) {
+      if (snapshot.name().starts_with("s-")) {
+        names.push_back(snapshot.name());
+      }
+    }
+    return names;
+  };
+  set_schedule("s", 300, 2);
+  worker_.finish_attempt(wait_for_attempt().first);
+  finish_removal(wait_for_assignment());
+  const auto [attempt_id, increment] = wait_for_attempt();
+  world_.run_for(1min);
+  const proto::JobVolume& volume = increment.volumes(0);
+  EXPECT_THAT(list_scheduled_snapshots(), ElementsAre(volume.base_snapshot(), volume.snapshot()));
+
+  worker_.finish_attempt(attempt_id);
+  world_.run_for(10s);
+
+  EXPECT_THAT(list_scheduled_snapshots(), ElementsAre(volume.snapshot()));
 }
 
 TEST_F(JobTest, RepeatedRunDoesNotBackASnapshotUpAgain) {

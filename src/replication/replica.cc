@@ -111,6 +111,12 @@ void Replica::compare_with_record(StoreMark recorded_mark) {
   }
 }
 
+void Replica::record_former_disk() {
+  if (restart_check_) {
+    restart_check_->record_former_disk();
+  }
+}
+
 void Replica::confirm_rollback_record() {
   if (restart_check_) {
     restart_check_->confirm_rollback_record();
@@ -284,7 +290,11 @@ void Replica::handle_message(ChannelId channel, InstallRequest&& request) {
       (request.state.head.doubtful_writes.empty() || may_store_doubt(context_, request.state)) &&
       follow_primary(channel, request.header, request.term, request.stream_id)) {
     std::vector<BlockVersion> versions = context_.log.list_unreadable_versions();
+    const LogIndex applied_index = context_.log.get_applied_index();
     backup_.handle_install(channel, std::move(request));
+    if (context_.log.get_applied_index() != applied_index) {
+      history_trimmer_.clear_silence_indexes();
+    }
     // No fill reads the other copy of an applied write, which may be corrupt in other blocks.
     std::erase_if(versions, [&](const BlockVersion& version) {
       return version.index > context_.log.get_applied_index() ||
@@ -304,6 +314,7 @@ void Replica::handle_message(ChannelId /*channel*/, const AppendReply& reply) {
 }
 
 void Replica::record_contact(const Member& member) {
+  history_trimmer_.record_contact(member.id);
   if (restart_check_) {
     restart_check_->add_contact(member);
   }
@@ -578,9 +589,7 @@ LogPosition Replica::get_vote_floor() const {
 }
 
 void Replica::update_roles() {
-  if (context_.node.runtime.versions.get_cluster_version() > kPreviousVersion) {
-    context_.promises.enable_reservation();
-  }
+  update_reservation();
   if (restart_check_) {
     update_restart_check();
   }
@@ -622,6 +631,25 @@ void Replica::check_invariants() const {
                    candidate_ != nullptr, may_participate(), last_term, term);
   STEADYDISK_CHECK(context_.get_metadata().restart.has_value() == (restart_check_ != nullptr),
                    "has_restart_check={}", restart_check_ != nullptr);
+}
+
+// Without the spare and another voter, a reservation shortens no takeover. It would only make this
+// member wait for one of them after a restart.
+void Replica::update_reservation() {
+  if (context_.node.runtime.versions.get_cluster_version() <= kPreviousVersion) {
+    return;
+  }
+  const std::vector<NodeId>& node_ids = context_.node.unreachable_node_ids;
+  const auto is_unreachable = [&](const Member& member) {
+    return std::ranges::binary_search(node_ids, member.node_id);
+  };
+  const Membership& membership = context_.log.get_head().membership;
+  if (!node_ids.empty() && !restart_check_ && is_unreachable(membership.get_active_spare()) &&
+      std::ranges::any_of(membership.list_all_voters(), is_unreachable)) {
+    context_.promises.release_reservation();
+  } else {
+    context_.promises.enable_reservation();
+  }
 }
 
 void Replica::update_restart_check() {
@@ -675,6 +703,7 @@ void Replica::update_base_copier() {
 }
 
 void Replica::update_reverter() {
+  context_.revert_budget.track_revert(context_.log.get_head());
   if (reverter_ && (!primary_ || !reverter_->is_current())) {
     reverter_.reset();
   }

@@ -48,8 +48,9 @@ class UringConnection final : public TransferableConnection {
   ClientAddress get_client_address() const override { return socket_->get_client_address(); }
   PrefetchList* get_prefetch_list() override { return &socket_->get_prefetch_list(); }
   bool is_releasable() const override { return socket_->is_releasable(); }
-  FileDescriptor release_socket(std::string& input) override {
-    return socket_->release_descriptor(input);
+  void set_sending_paused(bool is_paused) override { socket_->set_sending_paused(is_paused); }
+  FileDescriptor release_socket(std::string& input, std::string& output) override {
+    return socket_->release_descriptor(input, output);
   }
 
  private:
@@ -278,7 +279,15 @@ std::unique_ptr<Connection> UringNetwork::connect(const std::string& address) {
   return std::make_unique<UringConnection>(std::move(socket));
 }
 
-void UringNetwork::prefetch_address(const std::string& address) { find_cached_addresses(address); }
+void UringNetwork::prefetch_address(const std::string& address,
+                                    const std::vector<std::string>& fallback_addresses) {
+  set_stored_addresses(address, fallback_addresses);
+  find_cached_addresses(address);
+}
+
+std::vector<std::string> UringNetwork::list_resolved_addresses(const std::string& address) const {
+  return list_lookup_result(address);
+}
 
 Result<std::unique_ptr<Listener>> UringNetwork::listen(
     const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) {

@@ -1,19 +1,13 @@
 """Certificates, roles and TLS listeners."""
 
 import contextlib
-import re
-import select
-import time
 from pathlib import Path
 from typing import Callable, Iterator
 
 import nbd
 import pytest
 
-from known_issues.expectations import expect_true, fails_always, poll_until
-from support.cluster import (
-    MIB, TIMEOUT_SECONDS, Cluster, connect_new_client, run_steadydisk, wait_until)
-from support.metrics import scrape_metrics
+from support.cluster import Cluster, MIB
 from support.tls import TlsCluster
 
 
@@ -35,45 +29,3 @@ def connect_over_tcp(secure: TlsCluster, credential: Path, export: str = "db") -
     handle.set_uri_allow_local_file(True)
     handle.connect_uri(secure.get_nbd_uri(export, credential))
     return handle
-
-
-@fails_always
-def test_metrics_have_the_expiry_of_a_worker_certificate(secure: TlsCluster) -> None:
-    secure.cluster.kill_processes("worker-0")
-    run_steadydisk("tls", "renew", secure.authority, secure.tls_directory / "worker-0",
-                   "--validity", "10d")
-    secure.cluster.start_process("worker-0")
-    wait_until(lambda: secure.cluster.get_status()["backups"]["workers"], "the worker has joined")
-    secure.start_exporter()
-
-    def get_first_expiry() -> float:
-        return min(map(float, re.findall(r"^steadydisk_certificate_expiry\S+ (\S+)$",
-                                         scrape_metrics(secure), re.M)), default=float("inf"))
-    expect_true(poll_until(lambda: get_first_expiry() < time.time() + 30 * 86400, 5),
-                f"the first expiry is in {(get_first_expiry() - time.time()) / 86400:.0f} days")
-
-
-@fails_always
-def test_tcp_client_that_reads_between_reloads_counts_once(secure: TlsCluster) -> None:
-    cluster = secure.cluster
-    credential = export_over_tcp(secure)
-    gateway_credential = secure.issue_credential("gateway", "tcp")
-    export = cluster.query_json("volume", "show", "db")["nbd_export"]
-    for index in range(2):
-        handle = connect_over_tcp(secure, credential, export)
-        handle.pread(4096, 0)
-        time.sleep(1)  # The gateway stores its record of the client.
-        secure.start_daemon(
-            f"successor-{index}", secure.addresses["nbd"], "gateway", "--take-over", "--name",
-            "tcp", "--data-directory", cluster.directory / "tcp", "--managers",
-            secure.manager_address, "--tls-directory", gateway_credential,
-            "--nbd-listen", "%s:%d" % secure.addresses["nbd"])
-        assert select.select([handle.aio_get_fd()], [], [], TIMEOUT_SECONDS)[0]
-        connect_new_client(cluster.directory / "tcp/nbd.sock", export).shutdown()
-    handle = connect_over_tcp(secure, credential, export)
-    handle.pwrite(bytes(4096), 0)
-    handle.shutdown()
-
-    def detach_volume() -> bool:
-        return cluster.run_command("volume", "detach", "db", check=False).returncode == 0
-    expect_true(poll_until(detach_volume, 3), "the volume is in use without a client")

@@ -16,6 +16,7 @@
 #include "manager/state/rollback_evidence.h"
 #include "manager/state/unrepaired_groups.h"
 #include "manager/state/volume_copy.h"
+#include "manager/state/volume_description.h"
 
 namespace steadydisk {
 namespace {
@@ -50,11 +51,13 @@ bool is_unresponsive(const NodeState& node) {
          (node.is_up() && node.statistics.device_delay_us() >= kHungDeviceDelayUs);
 }
 
-SnapshotUpdate make_snapshot_update(const VolumeState& volume) {
+SnapshotUpdate make_snapshot_update(const ClusterState& state, const GroupEntry& group) {
+  const VolumeState& volume = *group.volume;
   const proto::VolumeRecord& record = volume.record;
   const auto base = volume.snapshots.find(record.import_state().base_snapshot());
   const SnapshotEpoch base_epoch = base == volume.snapshots.end() ? 0 : base->second.epoch();
   SnapshotUpdate update{record.snapshot_epoch(), volume.live_epochs, record.size_bytes()};
+  update.description = make_description(state, group);
   if (!record.has_catalog_mark()) {
     update.import_mark = {record.import_version(), base_epoch};
     return update;
@@ -240,8 +243,13 @@ void GroupReconciler::reconcile_new_group(GroupEntry& group) {
     return;
   }
   create_members(group, health);
-  if (group.commits[GroupEntry::kBarrier].requested == 0 && !is_spare_awaited(group) &&
-      std::ranges::all_of(health.voters, &MemberHealth::is_voting)) {
+  if (group.volume->record.has_revert()) {
+    return;  // A revert covers only the groups that were ready at its start.
+  }
+  if (group.commits[GroupEntry::kBarrier].committed != 0) {
+    finish_volume_operations(*group.volume);  // It may have waited for a revert.
+  } else if (group.commits[GroupEntry::kBarrier].requested == 0 && !is_spare_awaited(group) &&
+             std::ranges::all_of(health.voters, &MemberHealth::is_voting)) {
     // A resized volume's groups thus start at its attachment.
     start_commit(group, GroupEntry::kBarrier, 1, make_manager_fence(state_, group));
   }
@@ -373,7 +381,24 @@ MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth&
       member_id = group.record.voters(static_cast<int>(voter - health.voters.begin())).id();
     }
   }
-  return time_impairment(group, member_id != 0 ? member_id : find_stalled_fill(group, health));
+  const MemberId expired_id =
+      time_impairment(group, member_id != 0 ? member_id : find_stalled_fill(group, health));
+  return expired_id != 0 && may_need_impaired_voter(group) ? 0 : expired_id;
+}
+
+// A link fault rests on a few observers, which can all be across a partition. The voter may then
+// have a quorum with one other, whereas a successor on the third one's side would end that.
+bool GroupReconciler::may_need_impaired_voter(const GroupEntry& group) {
+  const auto& voters = group.record.voters();
+  const auto voter =
+      std::ranges::find(voters, group.impairment.member_id, &proto::MemberRecord::id);
+  const NodeFault fault = state_.get_node(voter->node_id()).fault;
+  const Instant start_time =
+      std::max(group.impairment.start_time, context_.get_time() - links_.get_timeout());
+  const auto is_other_voter = [&](int index) { return &voters[index] != &*voter; };
+  return (fault == NodeFault::kUnreachable || fault == NodeFault::kCannotConnect) &&
+         links_.find_unconfirmed_link(group, start_time, is_other_voter,
+                                      /*includes_gateways=*/false);
 }
 
 // The node's whole traffic counts, because a fill can wait in its queue for minutes.
@@ -665,7 +690,7 @@ void GroupReconciler::commit_volume_operations(GroupEntry& group) {
   if (volume.record.is_snapshot_update_pending() && may_update_snapshots &&
       is_due(GroupEntry::kSnapshots, volume.snapshot_revision)) {
     start_commit(group, GroupEntry::kSnapshots, volume.snapshot_revision,
-                 make_snapshot_update(volume));
+                 make_snapshot_update(state_, group));
   }
 }
 

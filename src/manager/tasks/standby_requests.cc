@@ -8,6 +8,7 @@
 #include "catalog/record_limits.h"
 #include "control/job_description.h"
 #include "control/standby_rules.h"
+#include "manager/jobs/job_rules.h"
 #include "manager/jobs/job_context.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
@@ -57,7 +58,8 @@ Result<> check_new_member(const AdminContext& context, const proto::Standby& sta
           return make_error(ErrorCode::kUnavailable,
                             "volume '{}' has just been detached or demoted; try again", name);
         }
-        return check_volume_is_idle(*volume);
+        return check_standby_name_not_lost(record).and_then(
+            [&] { return check_volume_is_idle(*volume); });
       });
 }
 
@@ -119,8 +121,7 @@ void cancel_backups(const AdminContext& context, const proto::Standby& standby) 
     for (JobEntry* entry : context.jobs->queue.list_volume_jobs(id)) {
       if (entry->record.job().has_backup() &&
           entry->record.job().repository() == standby.repository()) {
-        context.jobs->queue.fail_job(
-            *entry, {ErrorCode::kFailedPrecondition, "it was cancelled by `standby demote`"});
+        cancel_job(*context.jobs, *entry, "it was cancelled by `standby demote`");
       }
     }
   }

@@ -4,7 +4,6 @@
 #include "sim/cluster/copy_tracker.h"
 #include "sim/scenarios/cluster_fixture.h"
 #include "sim/scenarios/commit_trigger.h"
-#include "simio/expected_failure.h"
 
 // Which copies `status`, `node ok-to-stop` and `node remove --force` count.
 namespace steadydisk::sim {
@@ -290,7 +289,7 @@ TEST_F(UnreplacedHungDeviceTest, ControlEntriesDoNotFillItsMetadata) {
     ASSERT_TRUE(execute_request("detach_volumes { names: 'wide' }"));
   }
   world.run_for(1s);
-  run_expected_failure([&] { EXPECT_FALSE(is_full()); });
+  EXPECT_FALSE(is_full());
   EXPECT_TRUE(write_chunk(0, 2));
   node.get_disk().set_hanging(false);
   EXPECT_EQ(wait_until_healthy(), std::nullopt);
