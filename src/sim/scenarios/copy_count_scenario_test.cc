@@ -4,6 +4,7 @@
 #include "sim/cluster/copy_tracker.h"
 #include "sim/scenarios/cluster_fixture.h"
 #include "sim/scenarios/commit_trigger.h"
+#include "simio/expected_failure.h"
 
 // Which copies `status`, `node ok-to-stop` and `node remove --force` count.
 namespace steadydisk::sim {
