@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "simio/expected_failure.h"
 #include "store/store_fixture.h"
 
 namespace steadydisk {
@@ -136,6 +137,23 @@ TEST_F(OwnershipTest, PausedOwnerWritesNothingAfterATakeover) {
   world.run_for(1s);
   expect_foreign_write_failure();
   EXPECT_EQ(hash_blocks(), hashes);
+}
+
+// Only the second process's clock advances, as if the owner's machine were frozen.
+TEST_F(OwnershipTest, OwnerWithAFrozenClockAcknowledgesNothingAfterATakeover) {
+  store->probe_device();
+  world.run_for(10ms);
+  start_second_process();
+  finish_check({});
+  world.run_for(100ms);
+  second_process.advance_clock(2 * DeviceLease::kDuration);
+  ASSERT_TRUE(world.run_until([&] { return second_store.has_value(); }, 500ms));
+  ASSERT_TRUE(*second_store);
+  store->set_node_metadata("first");
+  store->sync([this] { has_owner_acknowledged = true; });
+  world.run_for(100ms);
+  ASSERT_NE((**second_store)->get_node_metadata(), "first");
+  run_expected_failure([&] { EXPECT_FALSE(has_owner_acknowledged); });
 }
 
 TEST_F(OwnershipTest, PausedOwnerResumesItsWritesWithoutATakeover) {

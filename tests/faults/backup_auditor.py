@@ -7,6 +7,7 @@ from typing import Any
 from faults.backup_sites import ATTEMPT_COUNT, Client, RefusalError, Site, VolumeSet, logical_clock
 from faults.retention_model import Snapshot
 from known_issues.backup_steps import OFFSITE, delete_volumes
+from support.cluster import MIB
 
 
 class ViolationError(Exception):
@@ -16,7 +17,7 @@ class ViolationError(Exception):
 class BackupAuditor(Client):
     def __init__(self, stack: contextlib.ExitStack, sites: list[Site],
                  volume_sets: list[VolumeSet]) -> None:
-        super().__init__(stack)
+        super().__init__(stack, 64 * MIB)
         self.sites = sites
         self.volume_sets = {volume: volume_set for volume_set in volume_sets
                             for volume in volume_set.volumes}

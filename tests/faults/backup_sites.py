@@ -32,9 +32,10 @@ class RefusalError(Exception):
 class Client:
     """Runs the commands of a new cluster, which has the repository at `endpoint`."""
 
-    def __init__(self, stack: contextlib.ExitStack, endpoint: str = SERVER_URL) -> None:
+    def __init__(self, stack: contextlib.ExitStack, capacity_bytes: int,
+                 endpoint: str = SERVER_URL) -> None:
         self.cluster = ProcessCluster(stack)
-        start_backup_cluster(self.cluster, capacity_bytes=128 * MIB)
+        start_backup_cluster(self.cluster, capacity_bytes=capacity_bytes)
         add_repository(self.cluster, endpoint=endpoint)
 
     def try_command(self, *arguments: object, timeout_seconds: int = COMMAND_TIMEOUT_SECONDS
@@ -71,7 +72,7 @@ class Site(Client):
     def __init__(self, stack: contextlib.ExitStack, name: str) -> None:
         self.name = name
         self.proxy = S3FaultProxy(stack)
-        super().__init__(stack, self.proxy.url)
+        super().__init__(stack, 64 * MIB, self.proxy.url)
         self.lineages: dict[str, Lineage] = defaultdict(Lineage)  # By volume.
         self.batches: list[Batch] = []  # Whose end is not known yet.
         self.catalog_backup: Optional[Path] = None

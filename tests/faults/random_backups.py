@@ -24,7 +24,7 @@ from faults.backup_sites import (
     COMMAND_TIMEOUT_SECONDS, VOLUME_BYTES, Batch, RefusalError, Site, VolumeSet, logical_clock)
 from faults.history import BLOCK_SIZE
 from faults.retention_model import SCHEDULE_KEEP_COUNT, Backup, Prune, Snapshot
-from faults.s3_fault_proxy import draw_fault
+from faults.s3_fault_proxy import LISTING_FAULTS, Fault, draw_fault
 from known_issues.backup_steps import GROUP, OFFSITE
 from known_issues.expectations import poll_until
 from known_issues.standby_steps import NAMES
@@ -35,10 +35,12 @@ from support.s3 import S3Server
 
 ATOMIC_WRITE_BLOCKS = 16
 FAULT_SECONDS = 2
+PRUNE_LISTING_COUNT = 5
 STANDBY_OPTIONS = (*GROUP, *OFFSITE, "--max-lag", "2s")
 STEP_WEIGHTS = {
     "run_backup": 10, "run_prune": 9, "run_schedule": 2, "restart_daemons": 2, "save_catalogs": 1,
-    "restore_catalog": 1, "run_switchover": 1, "run_failover": 2, "wait_and_restore": 2}
+    "restore_catalog": 1, "run_switchover": 1, "run_failover": 2, "wait_and_restore": 2,
+    "prune_with_each_listing_fault": 0.5}
 
 
 class RandomBackupRun:
@@ -215,6 +217,22 @@ class RandomBackupRun:
         self.finish_batch_randomly(
             site, self.submit_batch(site, Batch(None, [], [prune]), "prune", *arguments))
         self.auditor.check_listing()
+
+    def prune_with_each_listing_fault(self) -> None:
+        """No other job runs, so each kind of fault meets each of a prune's listings."""
+        volume_set = self.random.choice(self.volume_sets)
+        site, volume = volume_set.site, self.random.choice(volume_set.volumes)
+        self.delete_schedules(site)
+        self.wait_for_batches(site)
+        for kind in LISTING_FAULTS:
+            self.back_up_without_faults(volume_set, self.create_snapshot(volume_set))
+            for skip_count in range(PRUNE_LISTING_COUNT):
+                site.lineages[volume].prunes.append(prune := Prune(keep_count=30))
+                site.proxy.set_fault(Fault(kind, skip_count, 1, self.random.getrandbits(32)))
+                self.log_event(f"  {site.name}: {site.proxy.fault}")
+                self.wait_for_batch(site, self.submit_batch(
+                    site, Batch(None, [], [prune]), "prune", volume, "--keep", prune.keep_count))
+            self.auditor.check_listing()
 
     def run_schedule(self) -> None:
         """It keeps all its snapshots, because they are the only record of its runs."""

@@ -9,13 +9,13 @@ from faults.retention_model import Backup, Lineage, Prune, Snapshot
 
 
 def test_backups_and_promotions_are_exact_under_random_faults() -> None:
-    """With this seed, the first prune of release 0.3.0 removes backups that it should keep."""
+    """With a short listing, a prune of release 0.3.0 removes backups that it should keep."""
     with contextlib.ExitStack() as stack:
         run = RandomBackupRun(stack, seed=103)
         run.run_and_check([
-            "run_backup", "run_backup", "run_backup", "run_prune", "run_prune", "run_schedule",
-            "restart_daemons", "restore_catalog", "run_prune", "run_switchover", "run_backup",
-            "run_failover"])
+            "run_backup", "run_backup", "run_backup", "prune_with_each_listing_fault", "run_prune",
+            "run_schedule", "restart_daemons", "restore_catalog", "run_prune", "run_switchover",
+            "run_backup", "run_failover"])
 
 
 def make_backup(name: str, time: int, is_scheduled: bool = False) -> Backup:

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import struct
 
 from known_issues.expectations import expect_true, fails_always
@@ -27,3 +28,21 @@ def test_write_of_an_open_old_connection_does_not_follow_its_resend(
         os.read(descriptor, 1)
 
     expect_true(new_client.read_range(BLOCK_BYTES) == NEW_BLOCK, "the old write has landed last")
+
+
+@fails_always
+def test_diff_lists_at_most_one_range_for_each_trim(process_cluster: ProcessCluster) -> None:
+    cluster, size_bytes, trim_count = process_cluster, 16 << 30, 256
+    cluster.start_cluster(nodes=3)
+    cluster.create_attached_volume("disk", size_bytes)
+    cluster.run_command("snapshot", "create", "disk@base")
+    blocks = random.Random(1).sample(range(size_bytes // BLOCK_BYTES), trim_count)
+    with cluster.open_export("disk") as handle:
+        for block in blocks:
+            handle.pwrite(OLD_BLOCK, block * BLOCK_BYTES)
+        for block in blocks:
+            handle.trim(BLOCK_BYTES, block * BLOCK_BYTES)
+    cluster.run_command("snapshot", "create", "disk@next")
+
+    ranges = cluster.query_json("snapshot", "diff", "disk@next", "--from", "base")["ranges"]
+    expect_true(len(ranges) <= trim_count, f"{len(ranges)=} with {trim_count=}")

@@ -3,6 +3,7 @@
 #include "frontend/nbd/memory_directory.h"
 #include "frontend/nbd/scripted_client.h"
 #include "frontend/nbd/server.h"
+#include "simio/expected_failure.h"
 #include "simio/simulated_network.h"
 
 namespace steadydisk::nbd {
@@ -40,13 +41,16 @@ class UndetectedResendTest : public testing::Test {
     return disk.bytes[0] == std::byte{'n'};
   }
   // NBD orders a write only after those that were answered before it was sent. The old write is
-  // the last of `request_count` unanswered ones.
+  // the last of `request_count` unanswered ones. That it first replaces the newer data is a limit in
+  // docs/guarantees.md.
   void expect_order_after_replies(ScriptedClient& client, int request_count) {
     for (int index = 0; index < request_count; ++index) {
       ASSERT_EQ(old_client->receive_reply().status, Status::kOk) << "index=" << index;
     }
+    const bool has_kept_newer_data = has_newer_data();
     EXPECT_EQ(client.execute_request(kWrite, 'n').status, Status::kOk);
     EXPECT_TRUE(has_newer_data());
+    run_expected_failure([&] { EXPECT_TRUE(has_kept_newer_data); });
   }
 
   SimulatedWorld world;

@@ -1,4 +1,5 @@
 #include "sim/scenarios/cluster_fixture.h"
+#include "sim/scenarios/gray_fixture.h"
 #include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
@@ -39,6 +40,24 @@ TEST_F(UniformJitterTest, NoNodeIsNamedSlowAndLosesPrimaries) {
     is_demoted = run_with_jitter(10s);
   }
   run_expected_failure([&] { EXPECT_FALSE(is_demoted); });
+}
+
+using JitteryHostLossTest = GrayFixture;
+
+// Only some losses show the issue, so the test repeats them until one does.
+TEST_F(JitteryHostLossTest, NoWriteTakesASecond) {
+  world.get_network().get_options().latency = {550us, 4ms, 0.05, 200ms};
+  run_load(3s);
+  Duration max_latency = run_load(5s).writes.get_quantile(1);
+  ASSERT_LT(max_latency / 1ms, 1000);
+  for (size_t index = 0; index < 32 && max_latency < 1s; ++index) {
+    NodeHost& node = *cluster.get_nodes()[index % cluster.get_nodes().size()];
+    node.crash(CrashKind::kPowerLoss);
+    max_latency = run_load(1s).writes.get_quantile(1);
+    node.start();
+    world.run_for(15s);
+  }
+  run_expected_failure([&] { EXPECT_LT(max_latency / 1ms, 1000); });
 }
 
 }  // namespace
