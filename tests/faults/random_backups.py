@@ -24,7 +24,7 @@ from faults.backup_sites import (
     COMMAND_TIMEOUT_SECONDS, VOLUME_BYTES, Batch, RefusalError, Site, VolumeSet, logical_clock)
 from faults.history import BLOCK_SIZE
 from faults.retention_model import SCHEDULE_KEEP_COUNT, Backup, Prune, Snapshot
-from faults.s3_fault_proxy import LISTING_FAULTS, Fault, draw_fault
+from faults.s3_fault_proxy import LINEAGE_PREFIX, LISTING_FAULTS, Fault, draw_fault
 from known_issues.backup_steps import GROUP, OFFSITE
 from known_issues.expectations import poll_until
 from known_issues.standby_steps import NAMES
@@ -35,7 +35,7 @@ from support.s3 import S3Server
 
 ATOMIC_WRITE_BLOCKS = 16
 FAULT_SECONDS = 2
-PRUNE_LISTING_COUNT = 5
+PRUNE_LISTING_COUNT = 4
 STANDBY_OPTIONS = (*GROUP, *OFFSITE, "--max-lag", "2s")
 STEP_WEIGHTS = {
     "run_backup": 10, "run_prune": 9, "run_schedule": 2, "restart_daemons": 2, "save_catalogs": 1,
@@ -228,7 +228,8 @@ class RandomBackupRun:
             self.back_up_without_faults(volume_set, self.create_snapshot(volume_set))
             for skip_count in range(PRUNE_LISTING_COUNT):
                 site.lineages[volume].prunes.append(prune := Prune(keep_count=30))
-                site.proxy.set_fault(Fault(kind, skip_count, 1, self.random.getrandbits(32)))
+                site.proxy.set_fault(
+                    Fault(kind, skip_count, 1, self.random.getrandbits(32), LINEAGE_PREFIX))
                 self.log_event(f"  {site.name}: {site.proxy.fault}")
                 self.wait_for_batch(site, self.submit_batch(
                     site, Batch(None, [], [prune]), "prune", volume, "--keep", prune.keep_count))
@@ -411,19 +412,18 @@ class RandomBackupRun:
             self.counts["steps"] += 1
 
     def run_and_check(self, step_names: Sequence[str]) -> None:
-        """Raises ViolationError. A refusal ends the steps, since it can leave any state."""
+        """Raises ViolationError, or else the error that has ended the steps early."""
         try:
             self.run_steps(step_names)
             for site in self.sites:
                 self.delete_schedules(site)
                 self.wait_for_batches(site)
         except (RefusalError, nbd.Error) as error:
-            self.log_event(f"REFUSAL: {error}")
-        self.clear_faults()
-        try:
+            self.log_event(f"refusal: {error}")
+            self.clear_faults()
             self.auditor.check_all_restores()
-        except RefusalError as error:
-            self.log_event(f"REFUSAL: {error}")
+            raise
+        self.auditor.check_all_restores()
         self.counts["restores"] = self.auditor.restore_count
         for site in self.sites:
             self.counts += site.proxy.fault_counts
@@ -453,9 +453,9 @@ def run_seeds(options: argparse.Namespace) -> bool:
                     random.Random(seed).choices(
                         list(STEP_WEIGHTS), list(STEP_WEIGHTS.values()), k=options.steps))
                 print(f"PASS: {seed=}", flush=True)
-            except ViolationError as error:
+            except (ViolationError, RefusalError, nbd.Error) as error:
                 failed_seeds.append(seed)
-                print(f"FAIL: {seed=}: {error}", flush=True)
+                print(f"FAIL: {seed=}: {type(error).__name__}: {error}", flush=True)
     print(f"{failed_seeds=}")
     return not failed_seeds
 

@@ -13,6 +13,7 @@ from support.cluster import TIMEOUT_SECONDS
 
 LISTING_FAULTS = ("empty_listing", "truncated_listing", "sparse_listing", "stale_listing")
 REQUEST_FAULTS = ("refused_request", "lost_reply", "delayed_request")
+LINEAGE_PREFIX = "site/lineages/"
 LISTING_ENTRY = re.compile(rb"<(Version|DeleteMarker|Contents|CommonPrefixes)>.*?</\1>")
 
 
@@ -23,12 +24,14 @@ class Fault:
     skip_count: int
     request_count: int
     seed: int
+    listing_prefix: str = ""  # A listing fault matches only the listings below it.
 
 
 def draw_fault(generator: random.Random) -> Fault:
     if generator.random() < 0.65:
         return Fault(generator.choice(LISTING_FAULTS), generator.choice((0, 0, 1, 2, 3, 5)),
-                     generator.choice((1, 1, 2, 3, 8)), generator.getrandbits(32))
+                     generator.choice((1, 1, 2, 3, 8)), generator.getrandbits(32),
+                     generator.choice(("", LINEAGE_PREFIX, LINEAGE_PREFIX)))
     return Fault(generator.choice(REQUEST_FAULTS), generator.randrange(16),
                  generator.choice((1, 6, 100)), generator.getrandbits(32))
 
@@ -49,10 +52,11 @@ class S3FaultProxy:
             self.is_fault_cleared.set()
             self.fault, self.is_fault_cleared = fault, threading.Event()
 
-    def consume_fault(self, is_listing: bool) -> Optional[Fault]:
+    def consume_fault(self, prefix: Optional[str]) -> Optional[Fault]:
         fault = self.fault
         if fault is None or fault.request_count == 0 or (
-                fault.kind in LISTING_FAULTS and not is_listing):
+                fault.kind in LISTING_FAULTS
+                and (prefix is None or not prefix.startswith(fault.listing_prefix))):
             return None
         if fault.skip_count > 0:
             fault.skip_count -= 1
@@ -62,9 +66,9 @@ class S3FaultProxy:
         return fault
 
     def handle_request(self, request: Request) -> Reply:
-        is_listing = "prefix" in request.get_query()
+        prefix = request.get_query().get("prefix")  # Only a listing has one.
         with self.lock:
-            fault, is_fault_cleared = self.consume_fault(is_listing), self.is_fault_cleared
+            fault, is_fault_cleared = self.consume_fault(prefix), self.is_fault_cleared
         kind = fault.kind if fault else None
         if kind == "refused_request":
             return make_s3_error(503, "ServiceUnavailable")
@@ -73,7 +77,7 @@ class S3FaultProxy:
         reply = forward_to_s3(request)
         if kind == "lost_reply":
             return make_s3_error(500, "InternalError")
-        if is_listing and reply.status == 200:
+        if prefix is not None and reply.status == 200:
             with self.lock:
                 listings = self.listings.setdefault(request.target, [])
                 if reply.body not in listings:
