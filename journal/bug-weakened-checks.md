@@ -38,7 +38,14 @@ known issue of `UnfinalizedOverlappingDoubtTest`.
 | Nothing showed that a power loss met inline records. | The run fails unless the journals have some. |
 | No recorded history used network threads. | Their test records one. |
 | CI ran neither `large` nor `lone`. | `large` runs with process faults, and `lone` with power losses. |
+| No recorded history had a CSI call. | `test_csi_history.py` moves the volumes with calls that expire or lose their controller, during other faults. |
 
 `test_checker.py` tears a write on each side of both limits. The product passed all of these unchanged.
 
 **Cost.** About 100 s of one worker in the system stage, on a saturated machine. The simulator's 500 seeds take 2% longer.
+
+## Others
+
+- Four tests of `UndetectedResendTest` wrote again before their check, so they could not show that the old write lands last. They now also check before that write, as an expected failure.
+- CI checked only that the seeded bugs apply. It now also requires the simulator to find one.
+- Backups and standbys had no random test. They now have [one](random-backups.md).

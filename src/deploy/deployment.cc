@@ -136,6 +136,12 @@ Result<> check_control_hosts(const std::vector<ControlHost>& hosts) {
         !result) {
       return result;
     }
+    // A resolver would accept some of these, with octal or omitted parts.
+    if (address == "0.0.0.0" || (address.find_first_not_of("0123456789.") == std::string::npos &&
+                                 !tls::is_ip_address(address))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid address {:?}: expected the IP address of one host", address);
+    }
     if (!names.insert(host).second || !addresses.insert(address).second) {
       return make_error(ErrorCode::kInvalidArgument, "host '{}' or address '{}' is given twice",
                         host, address);
@@ -220,8 +226,13 @@ Result<> check_other_nodes(const fs::path& directory, const NodeDescription& nod
                           "address {} is already in {}: pass another --port", address,
                           path.string());
       }
-      if (const std::string rack = config["rack"].value_or("");
-          host == node.host && rack != node.rack) {
+      const std::string rack = config["rack"].value_or("");
+      if (rack != node.rack && absl::EqualsIgnoreCase(rack, node.rack)) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "--rack {:?} differs only in case from rack={:?} in {}", node.rack, rack,
+                          path.string());
+      }
+      if (host == node.host && rack != node.rack) {
         return make_error(
             ErrorCode::kInvalidArgument,
             "the nodes of host '{}' are in one rack: {} has rack={:?}, but --rack is {:?}", host,

@@ -144,6 +144,11 @@ bool is_directory(const proto::Repository& repository) {
 }
 
 Result<bool> initialize_repository(ObjectStore& store, uint64_t lock_end_unix_seconds) {
+  // Every job needs listings, which a server or a policy can refuse. No lineage has this name.
+  if (const auto listing = store.list_objects(fmt::format("{}0/", repository::kLineagePrefix));
+      !listing) {
+    return tl::unexpected(listing.error());
+  }
   return has_object(store, kMarkerKey).and_then([&](bool exists) {
     // A locked marker proves that the bucket has object lock.
     const Result<> written =

@@ -288,6 +288,18 @@ def test_deployment_survives_a_control_host_and_a_gateway_restart(
                    "in use")
 
 
+def test_init_and_join_refuse_mistyped_addresses_and_racks(tmp_path: Path) -> None:
+    deployment = tmp_path / "deployment"
+    for address in ("192.0.2.01", "192.0.2.256", "0.0.0.0"):
+        assert_failure(run_steadydisk("init", deployment, "--control", f"a={address}", check=False),
+                       "invalid address")
+    run_steadydisk("init", deployment, "--control", "a")
+    options = ("--device", "/dev/example", "--rack")
+    run_steadydisk("join", "node", deployment, "first", *options, "east")
+    assert_failure(run_steadydisk("join", "node", deployment, "second", *options, "East",
+                                  check=False), "only in case")
+
+
 def test_init_and_join_refuse_bad_input(tmp_path):
     deployment = tmp_path / "deployment"
 

@@ -191,3 +191,18 @@ def test_archived_objects_stop_no_backup(cluster: ProcessCluster) -> None:
     expect_success(create_backup(cluster, "db@monday", check=False))
     assert [backup["snapshot"] for backup in list_backups(cluster)] == ["monday"]
     expect_restore(cluster, contents, "--id", list_backups(cluster)[0]["id"])
+
+
+def test_repository_needs_listings_and_has_one_name(cluster: ProcessCluster) -> None:
+    result = add_proxied_repository(cluster, lambda request: (
+        make_s3_error(403, "AccessDenied") if "versions" in request.get_query()
+        else forward_to_s3(request)), check=False)
+    assert result.returncode == 1 and "AccessDenied" in result.stderr
+    assert not cluster.query_json("repository", "list")
+
+    add_repository(cluster)
+    for url, endpoint in ((f"s3://{BUCKET}/site/", SERVER_URL),
+                          (f"s3://{BUCKET}/site", f"{SERVER_URL}/")):
+        result = cluster.run_command("repository", "add", "alias", url, "--endpoint", endpoint,
+                                     check=False)
+        assert result.returncode == 1 and "'offsite' already exists" in result.stderr

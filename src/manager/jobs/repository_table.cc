@@ -1,6 +1,7 @@
 #include "manager/jobs/repository_table.h"
 
 #include <algorithm>
+#include <string_view>
 
 #include "control/job_description.h"
 #include "manager/jobs/lineage_tracking.h"
@@ -29,6 +30,14 @@ proto::LineageRecord& replace_lineage(RepositoryTable::Entry& entry,
     entry.corrupt_attempt_ids.insert(get_attempt_id(lineage, number));
   }
   return stored = lineage;
+}
+
+bool is_same_location(const proto::Repository& first, const proto::Repository& second) {
+  const auto strip_slashes = [](std::string_view url) {
+    return url.substr(0, url.find_last_not_of('/') + 1);
+  };
+  return strip_slashes(first.url()) == strip_slashes(second.url()) &&
+         strip_slashes(first.endpoint()) == strip_slashes(second.endpoint());
 }
 
 }  // namespace
@@ -68,8 +77,10 @@ Result<> RepositoryTable::check_addition(const proto::Repository& repository) co
   }
   for (const auto& [name, entry] : entries_) {
     const proto::Repository& existing = entry.record;
-    if ((name == repository.name()) !=
-        (existing.url() == repository.url() && existing.endpoint() == repository.endpoint())) {
+    // Release 0.3.0 may have given one location two names, whose settings must stay changeable.
+    if (name == repository.name()
+            ? existing.url() != repository.url() || existing.endpoint() != repository.endpoint()
+            : !entries_.contains(repository.name()) && is_same_location(existing, repository)) {
       return make_error(ErrorCode::kAlreadyExists,
                         "repository '{}' already exists, with url={} and endpoint='{}'", name,
                         existing.url(), existing.endpoint());
