@@ -161,8 +161,7 @@ Result<bool> initialize_repository(ObjectStore& store, uint64_t lock_end_unix_se
 }
 
 bool lacks_prune_space(const proto::Repository& repository, ObjectStore& store) {
-  return is_directory(repository) &&
-         !has_object(store, kReserveKey).value_or(true);
+  return is_directory(repository) && !has_object(store, kReserveKey).value_or(true);
 }
 
 // Only a bucket with object lock, and so with versions, gets a second write of the key.

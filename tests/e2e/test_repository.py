@@ -87,8 +87,11 @@ def source_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster
 
 
 @pytest.fixture
-def repository(source_cluster: Cluster, tmp_path: Path) -> Repository:
-    return Repository(source_cluster, tmp_path / "repository")
+def repository(source_cluster: Cluster, tmp_path: Path) -> Iterator[Repository]:
+    repository = Repository(source_cluster, tmp_path / "repository")
+    yield repository
+    # A cluster has at most 16, and one worker can get every test. A schedule may still use it.
+    source_cluster.run_command("repository", "remove", repository.name, check=False)
 
 
 def test_increments_follow_trims_resizes_and_reverts_into_another_cluster(

@@ -41,8 +41,8 @@ class UndetectedResendTest : public testing::Test {
     return disk.bytes[0] == std::byte{'n'};
   }
   // NBD orders a write only after those that were answered before it was sent. The old write is
-  // the last of `request_count` unanswered ones. That it first replaces the newer data is a limit in
-  // docs/guarantees.md.
+  // the last of `request_count` unanswered ones. That it first replaces the newer data is a limit
+  // in docs/guarantees.md.
   void expect_order_after_replies(ScriptedClient& client, int request_count) {
     for (int index = 0; index < request_count; ++index) {
       ASSERT_EQ(old_client->receive_reply().status, Status::kOk) << "index=" << index;
