@@ -512,9 +512,6 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
   const uint64_t recorded_epoch =
       was_incomplete ? volume.incomplete_merge().snapshot_epoch() : volume.snapshot_epoch();
   if (!volume.is_ready() || size_bytes > volume.size_bytes()) {
-    if (volume.has_revert()) {
-      volume.set_is_fence_pending(true);  // The revert ends only once the new groups have run it.
-    }
     volume.set_is_ready(true);
     volume.set_size_bytes(size_bytes);
     volume.clear_target_size_bytes();
