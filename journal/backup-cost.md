@@ -76,6 +76,26 @@ A restore writes through the gateway's [dispatcher](dispatcher.md), so it yields
 With 8 restores at a time beside the storm's load on 3 nodes, the write p99 was 0.8 to 4.6 times idle in six intervals, and the median 1.7 to 7 times. Those runs had 2 to 5 stolen cores and an idle p99 above 30 ms,
 so they show only that guests probably notice restores. Lower the worker's `jobs` for a restore into a busy cluster.
 
+## At full size, with verified restores
+
+After [the fix of the schedule's expired base](bug-expired-base-fills-cluster.md), on VMs with 32 cores. The last two runs shared a VM.
+
+| | cad90670 | e90c8187 | cad90670, with 4 to 5 stolen cores |
+| --- | --- | --- | --- |
+| Final snapshots and restores | Verified | Refused at 90% | Verified |
+| Wrong reads | 0 | 0 | 0 |
+| First backup / idle, write p99 | 3.48 | 3.40 | 1.20 |
+| Five minutes with a node's loss / idle, write p99 | 2.77 | 1.03 | 1.12 |
+| Late writes per million in those minutes | 2,035 | 343 | 32,894, and 29,292 idle |
+| First backup, s | 56 | 53 | 99 |
+| Oldest promotable snapshot, s | 48 | 28 | 69 |
+
+The first backup's ratio is the same in both commits, and far above the 1.40 of an earlier machine. Most late writes were stalls of a gateway's thread. The load generator's own
+requests were late as well, so competition for cores is the likely cause. **The difference in the five minutes is unexplained:** the first run's VM waited 20 s for its CPUs and
+the second's 1 s, and the only run on the same VM had too much stolen time to count.
+
+One run of commit 464b285e had failed its verification, and its cause was never found. These runs do not explain it.
+
 ## Not built
 
 An incremental backup sends one request for each run of changed blocks. A request for all of a range's changes would save messages, but needs a new field on the wire.

@@ -14,6 +14,6 @@ so retained a second interval's changes. A run whose snapshot is refused deletes
 The benchmark's last step also failed, because it restored beside snapshots that it no longer needed. It now deletes them first, and fails if the used space does not
 return to three copies of the data.
 
-**Test.** `JobTest.ExpiredBaseIsDeletedOnceALaterBackupReplacesIt`.
+**Test.** `JobTest.ExpiredBaseIsDeletedOnceALaterBackupReplacesIt`. The benchmark [now passes at full size](backup-cost.md#at-full-size-with-verified-restores).
 
 **Limit.** After a change of leader during a run's backups, its former bases stayed until the next run, until [a later fix](bug-failover-keeps-replaced-base.md).
