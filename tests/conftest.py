@@ -4,7 +4,6 @@ import contextlib
 import os
 import resource
 import shutil
-from pathlib import Path
 from typing import Iterator
 
 import pytest
@@ -25,18 +24,18 @@ def pytest_runtest_makereport():
         report.longrepr = f"no test may be skipped in CI: {report.longrepr}"
 
 
-@pytest.fixture(autouse=True)
-def remove_test_directory(tmp_path: Path) -> Iterator[None]:
-    """pytest itself keeps every directory for three runs, which can fill the disk."""
-    yield
-    shutil.rmtree(tmp_path, ignore_errors=True)
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_teardown(item: pytest.Function, nextitem: pytest.Item | None) -> Iterator[None]:
+    """Removes a test's directory, and after a module's last test those of its fixtures.
 
-
-@pytest.fixture(autouse=True, scope="module")
-def remove_module_directories(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    pytest itself keeps them for three runs, which can fill the disk. A module's fixture cannot do
+    this, because its teardown may precede that of a cluster.
+    """
     yield
-    for path in tmp_path_factory.getbasetemp().iterdir():
-        shutil.rmtree(path, ignore_errors=True)
+    if directory := item.funcargs.get("tmp_path"):  # setup.cfg gives each test one.
+        is_module_finished = nextitem is None or nextitem.path != item.path
+        for path in directory.parent.iterdir() if is_module_finished else [directory]:
+            shutil.rmtree(path, ignore_errors=True)
 
 
 @contextlib.contextmanager
