@@ -20,3 +20,7 @@ Refusing the revert itself was rejected: the manager does not know which blocks 
 **Cost and limits.** A revert that would have fitted between 90% and 95% pauses. A standby's import stops at 90% too, so the revert that replaces an unfinished import
 is exempt, and can still fill the nodes. [Small reverts and promotions](bug-small-revert-stalls.md) may pass the limit too. A primary of an earlier release does not pause, and a backup of one announces only that it is full. A restore reads each
 pack's index twice. A stream has no known size, so its import can pass 90% by what it writes between two reports.
+
+**A failed attempt for the exempt reverts.** They were stopped at [93.5%](bug-paused-revert-grows.md) like the others. The promotions on full nodes still passed, but `test_promotion_leaves_space_for_other_volumes`
+still failed: the remaining 1.5% of its small nodes is less than its write. A wider margin would stall more promotions that fit, when the source site may be gone. So the change was undone. A fix must reserve a
+promotion's space when the import frees it.

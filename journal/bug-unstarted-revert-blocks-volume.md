@@ -13,3 +13,9 @@ in that consistency group. The error says that another revert discards the prese
 **Tests.** `SilentNodesWithoutACopyBlockNoRequest` in `unstarted_revert_test.cc`. `RestoreJointRevertTest` covers the doubt that must remain.
 
 **Cost.** None. The wait remains while a volume of the revert has no reported quorum, because a leader cannot tell a crash from a restore.
+
+**Why that wait stays.** In one execution, the manager has crashed before the start. In another, the revert has started only on the two silent nodes, and etcd is then restored. Everything that runs is equal in both.
+After an attach in the second, the completed revert would discard acknowledged writes, or half of the group would stay reverted.
+
+A snapshot alone would be safe from the revert. But it also waits, without any revert, until each volume of the consistency group has reported to a new leader, since a lost catalog may have issued its epoch to the
+silent one. Skipping epochs for that case was not attempted. `VolumeWithoutAQuorumDoesNotBlockASnapshotOfItsPeer` remains an expected failure.
