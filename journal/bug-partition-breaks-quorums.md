@@ -25,6 +25,7 @@ until the partition ended, although X had resumed.
 
 Without a link between Y and Z, that replacement cannot commit anyway. So if either has a link fault, or reports the other as unreachable, the replacement waits until a probe from one reaches the other.
 An ordinary failover sends no probe. `PauseInPartitionTest.GroupServesAgain` fails without it.
+The first version missed a voter that is replaced while its node is up, as after a hang of its device. Another tester (a model) showed that, and `GroupServesAgainAfterADeviceHasHung` covers it.
 
 A link is reported after 3 s, and an idle one later in a cluster of over 17 nodes. A voter that falls silent before then is still replaced. Probing before every replacement would delay each failover by a device write,
 and a partition could still begin after the probe. `GroupServesAgainIfThePartitionHasJustBegun` is the expected failure.

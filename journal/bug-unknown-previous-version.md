@@ -33,4 +33,4 @@ The group serves only once the write's index has committed, with an entry that 0
 | A substitute without previous contents | If the returning voter lacks the write, it frees the last copy of the saved contents. |
 | A substitute with the contents from before both doubtful writes | If that voter has only the first write, its denial of the second restores older data. |
 
-So every entry trades the wait for a loss. The seeds keep the voter down during their check of liveness, and fail for that reason. So do seeds 430005082 and 430008375 of a later commit, about 1 in 6,000.
+So every entry trades the wait for a loss. The seeds keep the voter down during their check of liveness, and fail for that reason. So do about 1 in 6,000 seeds of later commits, such as 430005082, 430008375 and 530005656. The silent member can also be the spare.

@@ -24,3 +24,8 @@ cancelled that replacement. That path did not redirect the move, so the target n
 
 Both reinstatements now call `redirect_move`. It names the member that still has the vote, which is the substitute's predecessor if the substitute has not joined.
 `MoveBesideSubstituteTest` fails without it. The seed passes with this change alone on its commit.
+
+## Beside a faulty primary
+
+In seed 530003542, the primary's device hung while a move waited for a target with a blocked port. Only the primary had to reach the target, and a faulty voter was not asked, so nothing checked that direction.
+Every working voter must now reach the target if the primary is faulty. `MoveTargetTest.UnreachableTargetTakesNoVoteIfThePrimaryIsFaulty` fails without that.

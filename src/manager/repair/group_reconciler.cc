@@ -289,8 +289,8 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   state_.update_shared_racks(group);
   GroupHealth health = assess_group(state_, group);
   const MemberId expired_id = track_impairment(group, health);
-  const bool is_replacement_deferred =
-      detector_.is_replacement_deferred(group.record.id()) || are_survivors_separated(group);
+  const bool is_replacement_deferred = detector_.is_replacement_deferred(group.record.id()) ||
+                                       are_survivors_separated(group, expired_id);
   if (auto record = planner_.plan_repair(group, health, expired_id, is_replacement_deferred)) {
     if (expired_id != 0 && expired_id == find_stalled_fill(group, health)) {
       count_rare_path<"manager.stalled_fill_replaced">();
@@ -403,12 +403,13 @@ bool GroupReconciler::may_need_impaired_voter(const GroupEntry& group) {
                                       /*includes_gateways=*/false);
 }
 
-// The replacement of the absent third voter could not commit then. Its joint configuration would
+// The replacement of the third voter could not commit then. Its joint configuration would
 // also keep that voter from forming a quorum when it returns. Only a suspect link costs a probe.
-bool GroupReconciler::are_survivors_separated(const GroupEntry& group) {
+bool GroupReconciler::are_survivors_separated(const GroupEntry& group, MemberId expired_id) {
   absl::InlinedVector<const NodeState*, kReplicaCount> nodes;
   for (const proto::MemberRecord& voter : group.record.voters()) {
-    if (const NodeState& node = state_.get_node(voter.node_id()); node.is_up() && !node.is_late) {
+    if (const NodeState& node = state_.get_node(voter.node_id());
+        node.is_up() && !node.is_late && voter.id() != expired_id) {
       nodes.push_back(&node);
     }
   }
@@ -509,13 +510,17 @@ bool GroupReconciler::verify_move_targets(GroupEntry& group, GroupHealth& health
 bool GroupReconciler::check_voter_links(const GroupEntry& group, const GroupHealth& health,
                                         int voter_index, Instant start_time) {
   const NodeId node_id = group.record.voters(voter_index).node_id();
-  bool is_connected = health.has_primary() && health.voters[voter_index].is_working();
+  bool is_connected = health.has_primary() && health.voters[voter_index].is_working() &&
+                      std::ranges::count_if(health.voters, &MemberHealth::is_working) > 1;
   for (int index = 0; index < group.record.voters_size(); ++index) {
     const NodeId peer_id = group.record.voters(index).node_id();
     if (index != voter_index && health.voters[index].is_working()) {
       is_connected &= links_.confirm_link(group, node_id, peer_id, start_time);
-      is_connected &=
-          index != health.primary_index || links_.confirm_link(group, peer_id, node_id, start_time);
+      // Any working voter may succeed a faulty primary.
+      const bool may_lead =
+          index == health.primary_index ||
+          (health.has_primary() && !health.voters[health.primary_index].is_working());
+      is_connected &= !may_lead || links_.confirm_link(group, peer_id, node_id, start_time);
     }
   }
   return is_connected;

@@ -46,8 +46,8 @@ class GroupReconciler {
   // Returns a voter that could fill its gaps now, but whose node receives no data, or zero.
   MemberId find_stalled_fill(const GroupEntry& group, const GroupHealth& health) const;
   bool may_need_impaired_voter(const GroupEntry& group);
-  // True if one voter is absent, and neither of the others is known to reach the other.
-  bool are_survivors_separated(const GroupEntry& group);
+  // True if one voter is absent or expired, and neither of the others is known to reach the other.
+  bool are_survivors_separated(const GroupEntry& group, MemberId expired_id);
   // Gives a move's position back to its working original, if the target has failed or is overdue.
   // Returns false while a target that is about to take a vote has not shown that it works.
   bool verify_move_targets(GroupEntry& group, GroupHealth& health);

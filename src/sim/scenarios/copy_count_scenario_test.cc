@@ -249,6 +249,33 @@ TEST_F(MoveTargetTest, OriginalVotesAgainIfTheTargetBecomesUnreachableAfterItsVe
   expect_drain_to_tolerate_a_failure();
 }
 
+// The primary gets its fault while the move waits, and before the target gets one.
+TEST_F(MoveTargetTest, UnreachableTargetTakesNoVoteIfThePrimaryIsFaulty) {
+  voters[0]->get_disk().set_hanging(true);
+  world.run_for(300ms);
+  world.get_network().set_ports_blocked(target_name, true);
+  world.run_for(1500ms);
+  ASSERT_TRUE(
+      execute_request("change_nodes { names: '" + voters[2]->get_name() + "' action: DRAIN }"));
+  const auto has_changed_membership = [&] {
+    const StoredReplica& replica = *voters[0]->get_store()->list_replicas().front();
+    return std::ranges::any_of(replica.get_log_tail(), [](const LogEntry& entry) {
+      return std::holds_alternative<Membership>(entry.operation);
+    });
+  };
+  const auto get_fault = [&] {
+    const proto::ClusterStatus status = get_status();
+    return std::ranges::find(status.nodes(), voters[0]->get_name(), &proto::NodeInfo::name)
+        ->fault();
+  };
+  for (int count = 0; count < 100 && get_fault().empty(); ++count) {
+    world.run_for(50ms);
+  }
+  world.run_for(50ms);
+  ASSERT_EQ(get_fault(), "device");
+  EXPECT_FALSE(has_changed_membership());
+}
+
 // voters[1] runs, but the manager does not hear it for the parameter's duration.
 class MoveBesideLateVoterTest : public MoveTargetTest,
                                 public testing::WithParamInterface<Duration> {};

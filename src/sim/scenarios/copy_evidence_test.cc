@@ -171,14 +171,17 @@ TEST_F(PartitionedObserverTest, VolumeThatServesIsNotUnavailable) {
 class PauseInPartitionTest : public CopyEvidenceTest {
  protected:
   // Every other node is on the side of voters[2], where a successor would need a quorum.
-  bool write_after_pause(Duration partition_age) {
+  void separate_voters(Duration duration) {
     for (const auto& node : cluster.get_nodes()) {
       for (const NodeHost* voter : {voters[0], voters[1]}) {
         world.get_network().set_partitioned(voter->get_name(), node->get_name(),
                                             node.get() != voters[0] && node.get() != voters[1]);
       }
     }
-    world.run_for(partition_age);
+    world.run_for(duration);
+  }
+  bool write_after_pause(Duration partition_age) {
+    separate_voters(partition_age);
     voters[1]->get_process().set_paused(true);
     world.run_for(4s);
     voters[1]->get_process().set_paused(false);
@@ -189,6 +192,16 @@ class PauseInPartitionTest : public CopyEvidenceTest {
 };
 
 TEST_F(PauseInPartitionTest, GroupServesAgain) { EXPECT_TRUE(write_after_pause(5s)); }
+
+TEST_F(PauseInPartitionTest, GroupServesAgainAfterADeviceHasHung) {
+  separate_voters(5s);
+  voters[1]->get_disk().set_hanging(true);
+  world.run_for(16s);
+  voters[1]->get_disk().set_hanging(false);
+  world.run_for(3s);
+  start_write(0, 2);
+  EXPECT_TRUE(wait_for_requests(10s));
+}
 
 TEST_F(PauseInPartitionTest, GroupServesAgainIfThePartitionHasJustBegun) {
   const bool is_written = write_after_pause(100ms);
