@@ -9,6 +9,8 @@
 **Fix.** Only the export's own token must match. A base with another token counts as deleted, so its queries fail as before. If the client has named it without a
 token, the old token stays in use, through later reloads too. Otherwise that client could reconnect, and take the later snapshot for its base.
 
-**Test.** `test_connection_with_a_deleted_base_survives`.
+The first version let each token match only one name, so a second tester (a model) lost a base that it had selected both with and without its token.
+
+**Test.** `test_connection_with_a_deleted_base_survives` and `test_base_with_two_names_survives`.
 
 **Cost and limits.** The messages are unchanged, so a successor of release 0.3.0 still closes such a connection.

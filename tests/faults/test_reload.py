@@ -535,6 +535,21 @@ def test_connection_with_a_deleted_base_survives(cluster: Cluster, is_recreated:
     assert is_plain_name_clean(cluster, "disk")
 
 
+def test_base_with_two_names_survives(cluster: Cluster) -> None:
+    cluster.create_attached_volume("disk", MIB)
+    cluster.run_command("snapshot", "create", "disk@base")
+    export = cluster.query_json("snapshot", "list", "disk")[0]["nbd_export"]
+    handle = nbd.NBD()
+    for name in ("base", export.partition("@")[2]):
+        handle.add_meta_context(f"qemu:dirty-bitmap:{name}")
+    handle.connect_uri(cluster.get_nbd_uri("disk"))
+    cluster.reload_gateway()
+
+    contexts: set[str] = set()
+    handle.block_status(MIB, 0, lambda name, *_: contexts.add(name))
+    assert len(contexts) == 2
+
+
 def test_tcp_client_is_served_while_another_volume_delays_a_reload(
         make_cluster: Callable[[], Cluster]) -> None:
     cluster = make_cluster()

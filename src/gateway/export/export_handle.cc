@@ -106,7 +106,12 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
     bool has_ended_plain_name = false;
     for (auto& [name, snapshot] : held_snapshots_) {
       const auto [volume_id, epoch] = *snapshot;
-      if (name.empty() || (epoch != 0 && std::erase(ended_tokens, compute_base_token(epoch)) > 0)) {
+      if (name.empty()) {
+        continue;
+      }
+      if (const ExportToken token = compute_base_token(epoch);
+          epoch != 0 && std::ranges::count(tokens, token) > 0) {
+        std::erase(ended_tokens, token);
         continue;
       }
       session_->context_.open_snapshots.erase(snapshot);
