@@ -81,7 +81,6 @@ void CatalogRestorer::record_inventory(ConnectionId id, const proto::ToManager& 
     const proto::NodeInventory& part = message.node_inventory();
     proto::NodeInventory& whole = partial_inventories_[id];
     whole.set_highest_node_id(std::max(whole.highest_node_id(), part.highest_node_id()));
-    whole.set_highest_deleted_member_id(part.highest_deleted_member_id());
     whole.mutable_replicas()->MergeFrom(part.replicas());
     if (part.has_more_parts() && !part.replicas().empty()) {
       proto::FromManager request;

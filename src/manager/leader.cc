@@ -120,6 +120,10 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
     start_restore(*evidence);
     return;
   }
+  // The node may have missed the merge, and a deleted volume alone starts none.
+  if (message.register_node().cluster_id() == state_.get_cluster_id()) {
+    state_.skip_ids_through(message.register_node().highest_deleted_member_id());
+  }
   switch (message.body_case()) {
     case proto::ToManager::kRegisterNode:
     case proto::ToManager::kRegisterGateway:

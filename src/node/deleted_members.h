@@ -24,13 +24,11 @@ class DeletedMembers {
            (evicted != highest_evicted_ids_.end() && member_id <= evicted->second);
   }
   size_t size() const { return member_ids_.size(); }
-  MemberId get_highest_id() const { return highest_id_; }
 
   void add_member(MemberId member_id) {
     if (contains_member(member_id)) {
       return;
     }
-    highest_id_ = std::max(highest_id_, member_id);
     member_ids_.insert(member_id);
     deletion_order_.push_back(member_id);
     if (member_ids_.size() > kMaxCount) {
@@ -50,7 +48,6 @@ class DeletedMembers {
   absl::btree_set<MemberId> member_ids_;
   std::deque<MemberId> deletion_order_;                      // Of `member_ids_`, oldest first.
   absl::btree_map<uint64_t, MemberId> highest_evicted_ids_;  // By block.
-  MemberId highest_id_ = 0;
 };
 
 }  // namespace steadydisk

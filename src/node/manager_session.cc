@@ -196,6 +196,7 @@ void ManagerSession::send_registration() {
   registration_.set_start_count(parts_.identity.start_count);
   registration_.set_cluster_version(parts_.identity.cluster_version);
   registration_.set_highest_node_id(parts_.identity.get_highest_peer_id());
+  registration_.set_highest_deleted_member_id(parts_.identity.highest_deleted_member_id);
   registration_.set_may_have_voted(has_compared_record_ ||
                                    std::ranges::any_of(parts_.replicas.get_replicas(), can_vote));
   proto::ToManager message;
@@ -225,8 +226,6 @@ void ManagerSession::handle_message(const proto::FromManager& message) {
     proto::ToManager reply;
     *reply.mutable_node_inventory() =
         collect_inventory(parts_.context.store, parts_.identity, message.inventory_request());
-    reply.mutable_node_inventory()->set_highest_deleted_member_id(
-        parts_.replicas.get_highest_deleted_id());
     link_.send(reply);
   } else if (message.has_health_notice()) {
     handle_health_notice(message.health_notice());
@@ -355,6 +354,9 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
     }
   }
   for (const proto::DeleteReplica& deletion : commands.deletions()) {
+    if (parts_.identity.record_deleted_member(deletion.member_id())) {
+      parts_.identity.save_to(parts_.context.store);
+    }
     parts_.replicas.delete_replica(deletion.member_id());
     report_replica(deletion.member_id());
   }

@@ -30,6 +30,8 @@ struct NodeIdentity {
   uint64_t file_identity = 0;
   // Precedes the fields as the version of their encoding, so an older release refuses the store.
   FormatVersion cluster_version = kOldestVersion;
+  // A restored catalog continues above it. From version 5 on, it follows the fields unless it is 0.
+  MemberId highest_deleted_member_id = 0;
 
   STEADYDISK_FIELDS(cluster_id, node_id, start_count, peers)
   STEADYDISK_FIELDS_SINCE(4, file_identity)
@@ -47,6 +49,8 @@ struct NodeIdentity {
   NodeId get_highest_peer_id() const { return peers.empty() ? 0 : peers.back().node_id; }
   // Returns true if `peer` is new or different.
   bool set_peer_address(const PeerAddress& peer);
+  // Returns true if the identity must be saved, which is about once for each leadership.
+  bool record_deleted_member(MemberId member_id);
   // Empty if the node is unknown or has no rack label.
   std::string_view get_peer_rack(NodeId peer_id) const;
 };

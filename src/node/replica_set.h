@@ -33,7 +33,6 @@ class ReplicaSet {
   Result<> create_replica(GroupId group_id, MemberId member_id, GroupState state,
                           ReplicaMetadata metadata);
   void delete_replica(MemberId member_id);
-  MemberId get_highest_deleted_id() const { return deleted_members_.get_highest_id(); }
   // Omits the voters for which `is_exempt`. They continue as in a restart without a manager.
   void compare_with_record(StoreMark recorded_mark, absl::FunctionRef<bool(MemberId)> is_exempt);
   bool has_rolled_back_voter() const;

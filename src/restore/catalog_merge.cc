@@ -15,6 +15,7 @@
 #include "restore/process_merge.h"
 #include "restore/unconfirmed_records.h"
 #include "restore/unique_name.h"
+#include "restore/unused_groups.h"
 #include "restore/volume_merge.h"
 
 namespace steadydisk {
@@ -39,6 +40,7 @@ class CatalogMerge {
     merge_processes(catalog_, inventory_);
     unpack_volumes();
     collect_evidence();
+    const UnusedGroups unused_groups(*catalog_.cluster, volumes_, is_continuation);
     const auto version = static_cast<FormatVersion>(catalog_.cluster->format_version());
     for (auto entry = volumes_.begin(); entry != volumes_.end();) {
       const VolumeEvidence& evidence = evidence_[entry->first];
@@ -53,6 +55,7 @@ class CatalogMerge {
     }
     complete_joint_reverts(volumes_, version);
     merge_origins();
+    catalog_.cluster->set_has_unconfirmed_groups(unused_groups.mark_volumes(volumes_, evidence_));
     detach_unknown_volumes();
     name_volumes();
     add_missing_tenants();
@@ -84,7 +87,8 @@ class CatalogMerge {
              inventory_.gateways.contains(name);
     };
     return !cluster.is_from_backup() &&
-           (std::ranges::any_of(catalog_.nodes, is_node_awaited) ||
+           (cluster.has_unconfirmed_groups() ||
+            std::ranges::any_of(catalog_.nodes, is_node_awaited) ||
             std::ranges::any_of(cluster.silent_gateway_names(), is_gateway_awaited));
   }
 
@@ -126,7 +130,7 @@ class CatalogMerge {
   void collect_evidence() {
     for (const auto& [store_id, node] : inventory_.nodes) {
       // The backups of a deleted volume remain, and a standby orders a name's volumes by their ids.
-      highest_id_ = std::max(highest_id_, node.inventory.highest_deleted_member_id());
+      highest_id_ = std::max(highest_id_, node.registration.highest_deleted_member_id());
       for (const proto::ReplicaInventory& replica : node.inventory.replicas()) {
         highest_id_ = std::max({highest_id_, replica.member_id(), replica.spare().id()});
         if (!replica.voters().empty() && !replica.is_spare() && !is_deleted_replica(replica)) {

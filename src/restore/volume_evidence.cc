@@ -24,6 +24,7 @@ void add_replica(VolumeEvidence& evidence, const proto::ReplicaInventory& replic
   evidence.sizes.insert(evidence.sizes.end(), snapshot_sizes.begin(), snapshot_sizes.end());
   VolumeEvidence::Group& group = evidence.groups[label.group_index()];
   group.member_ids.insert(replica.member_id());
+  group.has_served |= has_served(replica);
   const auto get_position = [](const proto::ReplicaInventory& each) {
     return std::pair(each.last_term(), each.last_index());
   };

@@ -25,6 +25,7 @@ struct VolumeEvidence {
   struct Group {
     const proto::ReplicaInventory* newest = nullptr;  // The member with the longest log.
     std::set<uint64_t> member_ids;
+    bool has_served = false;  // A member has a snapshot update, so no catalog replaces the group.
   };
 
   std::vector<const proto::ReplicaInventory*> replicas;

@@ -73,6 +73,14 @@ uint64_t ClusterState::allocate_id() {
   return cluster_.next_id() - 1;
 }
 
+void ClusterState::skip_ids_through(uint64_t id) {
+  if (id >= cluster_.next_id()) {
+    has_skipped_ids_ = true;
+    skip_unknown_ids(cluster_, id, writer_.get_session_id());
+    writer_.put_record(cluster_);
+  }
+}
+
 // A backup can fall between the transactions of the ids and of the records. Without the mark, the
 // groups would count as deleted.
 GroupId ClusterState::allocate_group_id() {

@@ -44,6 +44,8 @@ class ClusterState {
   const proto::ClusterRecord& get_cluster_record() const { return cluster_; }
   // The result is above every id of this catalog, and differs from those of a lost, newer one.
   uint64_t allocate_id();
+  // Makes later ids exceed `id`, which a lost catalog may have issued.
+  void skip_ids_through(uint64_t id);
   // For a record that goes to add_volume(), grow_volume() or update_group() in this step.
   GroupId allocate_group_id();
   uint64_t get_next_id() const { return cluster_.next_id(); }

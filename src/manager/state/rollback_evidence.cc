@@ -130,6 +130,16 @@ bool is_export_open(const ClusterState& state, const VolumeState& volume) {
              0;
 }
 
+std::vector<std::string> list_awaited_node_names(const ClusterState& state) {
+  std::vector<std::string> names;
+  for (const NodeId id : state.get_cluster_record().silent_node_ids()) {
+    if (!state.get_node(id).record.is_replaced()) {
+      names.push_back(state.get_node(id).record.name());
+    }
+  }
+  return names;
+}
+
 // Fails if the last merge is incomplete, or nodes on `host_count` hosts are silent.
 Result<> check_silent_hosts(const ClusterState& state, size_t host_count, std::string_view period,
                             absl::FunctionRef<bool(const NodeState&)> is_silent) {
@@ -178,13 +188,7 @@ bool has_committed_revision(const VolumeState& volume, uint64_t revision) {
 }
 
 Result<> check_merge_is_complete(const ClusterState& state) {
-  std::vector<std::string> names;
-  for (const NodeId id : state.get_cluster_record().silent_node_ids()) {
-    if (!state.get_node(id).record.is_replaced()) {
-      names.push_back(state.get_node(id).record.name());
-    }
-  }
-  if (names.size() >= 2) {
+  if (const std::vector<std::string> names = list_awaited_node_names(state); names.size() >= 2) {
     return make_error(ErrorCode::kUnavailable,
                       "nodes {} have not reported since a catalog restore, and may hold volumes "
                       "that the catalog lacks; start them, or use `node remove --force`",
@@ -265,9 +269,14 @@ std::optional<std::string> find_mergeable_volume(const ClusterState& state, Node
       return fmt::format("node '{}' holds unknown replicas", node.record.name());
     }
   }
+  if (state.get_cluster_record().has_unconfirmed_groups() &&
+      list_awaited_node_names(state).size() < 2) {
+    return "the nodes that missed the last merge have returned";
+  }
   for (const proto::ReplicaReport& report : heartbeat.replicas()) {
     const GroupEntry* group = state.find_group(report.group_id());
     if (group != nullptr && group->volume->record.has_incomplete_merge() &&
+        !group->volume->record.incomplete_merge().may_have_replaced_groups() &&
         !group->volume->record.incomplete_merge().lacks_groups() &&
         has_reported_quorum(*group->volume)) {
       return fmt::format("the copies of volume '{}' have returned", group->volume->record.name());

@@ -75,6 +75,11 @@ TaskOutcome RestoreGate::wait_for_quorum_reports(const VolumeState& volume, bool
     return Result<>{};
   }
   return wait_or_fail(is_expired, [&] {
+    if (const Result<> complete = check_merge_is_complete(state_);
+        !complete && volume.record.incomplete_merge().may_have_replaced_groups()) {
+      return fmt::format("volume '{}' looks unused, but its data may be elsewhere: {}",
+                         volume.record.name(), complete.error().message);
+    }
     return fmt::format("too few copies of volume '{}' have reported to this manager: {}",
                        volume.record.name(), describe_stalled_volume(state_, volume));
   });

@@ -10,6 +10,7 @@ class RestoreIdOrderTest : public RestoreEvidenceFixture {
   // Each leader of the lost catalog skips a random number of ids.
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(RestoreEvidenceFixture::SetUp());
+    unmarked_backup = cluster.get_etcd().get_items();
     take_backup();
     mark_backup();
     for (int count = 0; count < 12; ++count) {
@@ -28,6 +29,7 @@ class RestoreIdOrderTest : public RestoreEvidenceFixture {
     return get_volume("w").id();
   }
 
+  SimulatedEtcd::Items unmarked_backup;
   uint64_t deleted_id = 0;
 };
 
@@ -37,6 +39,24 @@ TEST_F(RestoreIdOrderTest, NewVolumeHasAHigherIdThanADeletedOne) {
 }
 
 TEST_F(RestoreIdOrderTest, NewVolumeHasAHigherIdAfterARestartOfAllNodes) {
+  crash_nodes(list_nodes());
+  start_nodes(list_nodes());
+  restore_backup();
+  EXPECT_GT(create_volume_and_get_id(), deleted_id);
+}
+
+TEST_F(RestoreIdOrderTest, NewVolumeHasAHigherIdWithoutARestoreMarker) {
+  set_backup(unmarked_backup);
+  restore_backup();
+  EXPECT_GT(create_volume_and_get_id(), deleted_id);
+}
+
+class UnfinalizedRestoreIdOrderTest : public RestoreIdOrderTest {
+ protected:
+  UnfinalizedRestoreIdOrderTest() { select_cluster_version(kRelease03Version); }
+};
+
+TEST_F(UnfinalizedRestoreIdOrderTest, NewVolumeHasAHigherIdAfterARestartOfAllNodes) {
   crash_nodes(list_nodes());
   start_nodes(list_nodes());
   restore_backup();

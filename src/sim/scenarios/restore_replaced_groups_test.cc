@@ -16,7 +16,7 @@ class RestoreReplacedGroupsTest : public RestoreEvidenceFixture {
     ASSERT_NO_FATAL_FAILURE(RestoreEvidenceFixture::SetUp());
     take_backup_once([](const auto& record) { return !record.is_ready(); });
     ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
-    const SimulatedEtcd::Items later_backup = cluster.get_etcd().get_items();
+    later_backup = cluster.get_etcd().get_items();
     const proto::GroupInfo original = get_volume("w").groups(0);
     const std::vector<NodeHost*> original_nodes = list_group_nodes(original, 2);
     world.get_network().set_partitioned(original_nodes[0]->get_name(), "manager0", true);
@@ -44,6 +44,8 @@ class RestoreReplacedGroupsTest : public RestoreEvidenceFixture {
     wait_for_merge();
     expect_stable_leader();
   }
+
+  SimulatedEtcd::Items later_backup;
 };
 
 TEST_F(RestoreReplacedGroupsTest, LaterBackupAdoptsTheGroupThatHasData) {
@@ -63,10 +65,79 @@ TEST_F(RestoreReplacedGroupsTest, OneCopyOfTheReplacementPreventsAnEmptyVolume) 
 }
 
 TEST_F(RestoreReplacedGroupsTest, SilentReplacementPreventsAnEmptyVolume) {
+  const std::vector<NodeHost*> nodes = list_group_nodes(get_volume("w").groups(0), 3);
+  crash_nodes(nodes);
+  restore_with_original_members();
+  EXPECT_FALSE(attach_volume("w"));
+  expect_stable_leader();
+  ASSERT_NO_FATAL_FAILURE(start_nodes(nodes));
+  ASSERT_TRUE(attach_volume("w"));
+  EXPECT_TRUE(verify_export("w", 2));
+}
+
+TEST_F(RestoreReplacedGroupsTest, SilentReplacementPreventsAnEmptyVolumeWithoutARestoreMarker) {
+  set_backup(later_backup);
   crash_nodes(list_group_nodes(get_volume("w").groups(0), 3));
   restore_with_original_members();
   const bool is_attached = attach_volume("w");
   run_expected_failure([&] { EXPECT_FALSE(is_attached); });
+}
+
+// Two nodes without a copy of the unused volume "w" miss a restore.
+class RestoreUnusedVolumeTest : public RestoreEvidenceFixture {
+ protected:
+  RestoreUnusedVolumeTest() : RestoreEvidenceFixture(/*node_count=*/9) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(RestoreEvidenceFixture::SetUp());
+    ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+    take_backup();
+    mark_backup();
+    silent_nodes = list_nodes();
+    for (const char* name : {"v", "w"}) {
+      for (NodeHost* voter : list_group_nodes(get_volume(name).groups(0), 3)) {
+        std::erase(silent_nodes, voter);
+      }
+    }
+    silent_nodes.resize(2);
+    crash_nodes(silent_nodes);
+    start_restore();
+    wait_for_merge();
+  }
+
+  std::vector<NodeHost*> silent_nodes;
+};
+
+TEST_F(RestoreUnusedVolumeTest, AttachWaitsUntilOneNodeReturns) {
+  EXPECT_TRUE(execute_request("create_snapshots { names { volume: 'v' snapshot: 's' } }"));
+  EXPECT_FALSE(attach_volume("w"));
+  silent_nodes[0]->start();
+  wait_for_merge();
+  EXPECT_TRUE(attach_volume("w"));
+  expect_stable_leader();
+}
+
+TEST_F(RestoreUnusedVolumeTest, AttachWaitsUntilOneNodeIsRemoved) {
+  EXPECT_FALSE(attach_volume("w"));
+  ASSERT_TRUE(run_request("change_nodes {{ names: '{}' action: REMOVE force: true }}", silent_nodes[0]->get_name()));
+  wait_for_merge();
+  EXPECT_TRUE(attach_volume("w"));
+  expect_stable_leader();
+}
+
+TEST_F(RestoreUnusedVolumeTest, LaterMergesBlockOnlyTheVolumeFromTheBackup) {
+  ASSERT_TRUE(execute_request("create_volumes { names: 'x' size_bytes: 4194304 }"));
+  for (int count = 0; count < 2; ++count) {
+    proto::ClusterRecord record;
+    ASSERT_TRUE(record.ParseFromString(cluster.get_etcd().get_items().at(make_key(record)).value));
+    record.set_is_restoring(true);
+    put_record(record);
+    take_backup();
+    start_restore();
+    wait_for_merge();
+  }
+  EXPECT_TRUE(attach_volume("x"));
+  EXPECT_FALSE(attach_volume("w"));
 }
 
 }  // namespace

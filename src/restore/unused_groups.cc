@@ -1,0 +1,48 @@
+#include "restore/unused_groups.h"
+
+#include <algorithm>
+
+namespace steadydisk {
+
+UnusedGroups::UnusedGroups(const proto::ClusterRecord& cluster,
+                           const std::map<uint64_t, VolumeRecords>& volumes, bool is_continuation)
+    : are_two_nodes_silent_(cluster.silent_node_ids_size() >= 2) {
+  for (const auto& [id, records] : volumes) {
+    const proto::VolumeRecord& volume = records.volume;
+    const bool was_incomplete = volume.has_incomplete_merge();
+    recorded_epochs_[id] =
+        was_incomplete ? volume.incomplete_merge().snapshot_epoch() : volume.snapshot_epoch();
+    for (size_t index = 0; is_continuation && index < records.groups.size(); ++index) {
+      if (const uint64_t group_id = records.groups[index].id();
+          (!was_incomplete && index < records.get_ready_group_count()) ||
+          group_id >= cluster.next_id_after_merge()) {
+        confirmed_group_ids_.insert(group_id);
+      }
+    }
+  }
+}
+
+bool UnusedGroups::mark_volumes(std::map<uint64_t, VolumeRecords>& volumes,
+                                const std::map<uint64_t, VolumeEvidence>& evidence) const {
+  if (!are_two_nodes_silent_) {
+    return false;
+  }
+  bool is_any_marked = false;
+  for (auto& entry : volumes) {
+    const uint64_t id = entry.first;
+    VolumeRecords& records = entry.second;
+    const auto may_be_replaced = [&](const auto& group) {
+      return group.first < records.get_ready_group_count() && !group.second.has_served &&
+             !confirmed_group_ids_.contains(records.groups[group.first].id());
+    };
+    if (std::ranges::any_of(evidence.at(id).groups, may_be_replaced)) {
+      proto::VolumeRecord::IncompleteMerge& merge = *records.volume.mutable_incomplete_merge();
+      merge.set_snapshot_epoch(recorded_epochs_.at(id));
+      merge.set_may_have_replaced_groups(true);
+      is_any_marked = true;
+    }
+  }
+  return is_any_marked;
+}
+
+}  // namespace steadydisk
