@@ -14,6 +14,7 @@
 #include "simio/expected_failure.h"
 #include "worker/backup_index.h"
 #include "worker/damage_marks.h"
+#include "worker/standby_source.h"
 #include "worker/lineage_index.h"
 #include "worker/repository_access.h"
 
@@ -634,6 +635,57 @@ TEST_F(AttemptTest, KeepCountRetainsACutBehindAMemberThatHasInheritedDamage) {
   write_cut(6, 5);
   ASSERT_TRUE(mark_damaged_backups(store_, peer_, {5}));
   EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3, 5));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsARepairedMemberAndTheDamagedOneWithItsCommit) {
+  write_cut(4);
+  write_member({lineage_, 5}, 4, "");
+  write_member({lineage_, 6}, 6, "");
+  ASSERT_TRUE(mark_damaged_backups(store_, lineage_, {4}));
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsAnUncountedMemberOfARepairedCut) {
+  write_cut(4);
+  write_member({peer_, 5}, 4, "");
+  write_member({lineage_, 6}, 6, "");
+  ASSERT_TRUE(mark_damaged_backups(store_, peer_, {4}));
+  get_state().add_uncounted_job_numbers(4);
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsACutBehindDamageThatOnlyTheCatalogRecords) {
+  write_cut(4);
+  write_cut(5);
+  write_member({lineage_, 6}, 6, "");
+  get_state().add_uncounted_job_numbers(5);
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(AttemptTest, InheritedDamageOutlastsThePruneOfItsBase) {
+  ASSERT_TRUE(mark_damaged_backups(store_, lineage_, {2}));
+  assign_prune(proto::JobAssignment::REMOVE);
+  get_state().add_removed_job_numbers(2);
+  EXPECT_THAT(run_attempt().damaged_backup_ids(), ElementsAre(lineage_ + "/3"));
+  get_state().Clear();
+  assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
+  EXPECT_FALSE(run_attempt().has_prune_selection());
+}
+
+TEST_F(AttemptTest, VerificationAndStandbyReadTheCopyThatARestoreReads) {
+  auto request = repository::make_request({lineage_, 4}, 0, 2);
+  request.header.snapshot.name = "s3";
+  request.header.snapshot.identity = "3";
+  ASSERT_TRUE(write_image(store_, request, {}, {9, 3}));
+  ASSERT_TRUE(mark_damaged_backups(store_, lineage_, {4}));
+
+  proto::StandbyJob job;
+  job.mutable_standby()->add_members()->set_backup_id(lineage_ + "/2");
+  proto::StandbyReport report;
+  EXPECT_EQ(read_source(store_, job, report).value().candidates.at(0).back().id.number, 3);
+
+  store_.objects.at(format_object_key({{lineage_, 3}, repository::ObjectKind::kPack})).front() ^= 1;
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/3"));
 }
 
 TEST_F(AttemptTest, DamagedCopyOfASnapshotHidesNoIntactOne) {

@@ -23,7 +23,7 @@ Result<Value> replace_loss(Result<Value> result, Value replacement) {
 }  // namespace
 
 Result<std::set<uint64_t>> CutChecker::find_restorable_backups(
-    std::span<const BackupHeader> backups) {
+    std::span<const BackupHeader> backups, std::span<const BackupHeader> all_backups) {
   std::set<uint64_t> numbers;
   for (const BackupHeader& header : backups) {
     if (!member_counts_.contains(header.group_commit_id)) {
@@ -41,7 +41,7 @@ Result<std::set<uint64_t>> CutChecker::find_restorable_backups(
         break;
       }
     }
-    const Result<bool> is_complete = is_cut_complete(header, backups);
+    const Result<bool> is_complete = is_cut_complete(header, all_backups);
     if (!is_complete) {
       return tl::unexpected(is_complete.error());
     }
@@ -50,10 +50,13 @@ Result<std::set<uint64_t>> CutChecker::find_restorable_backups(
       const auto get_commit_size = [&](const BackupHeader& backup) {
         return read_commit(backup.group_commit_id)->members.size();
       };
-      const auto named = std::ranges::max_element(backups, {}, get_commit_size);
+      // Of two with equal commits, std::ranges::max returns the first.
+      const BackupHeader& named = std::ranges::max(
+          *std::ranges::max_element(backups, {}, get_commit_size),
+          *std::ranges::max_element(all_backups, {}, get_commit_size), {}, get_commit_size);
       numbers.insert(header.id.number);
       if (get_commit_size(header) < header.snapshot.group_volume_count) {
-        numbers.insert(named->id.number);
+        numbers.insert(named.id.number);
       }
       break;
     }

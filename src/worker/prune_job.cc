@@ -75,15 +75,28 @@ Result<> add_missing_jobs(const Attempt& attempt, const proto::JobVolume& volume
 }
 
 // A keep count retains the newest backup whose whole cut can be restored. That is at most three
-// additional backups, so members that were pruned on purpose make none accumulate.
+// additional backups in each search, so members that were pruned on purpose make none accumulate.
 Result<std::set<uint64_t>> find_retained_backups(const proto::Job& job,
                                                  const proto::LineageState& state,
                                                  const BackupListing& listing,
                                                  CutChecker& checker) {
   const uint64_t keep_count = job.prune().keep_count();
-  const std::vector<repository::BackupHeader> counted = list_counted_backups(job, state, listing);
-  return keep_count == 0 || counted.size() <= keep_count ? std::set<uint64_t>()
-                                                         : checker.find_restorable_backups(counted);
+  const std::vector<repository::BackupHeader> all = list_counted_backups(job, {}, listing);
+  if (keep_count == 0 || all.size() <= keep_count) {
+    return {};
+  }
+  // Another member's prune may rely on an uncounted backup, if a later copy has repaired its cut.
+  // That does not replace the first search, because only the catalog may record the damage.
+  proto::LineageState own_damage;
+  *own_damage.mutable_corrupt_job_numbers() = state.corrupt_job_numbers();
+  return checker.find_restorable_backups(list_counted_backups(job, state, listing), all)
+      .and_then([&](std::set<uint64_t> numbers) {
+        return checker.find_restorable_backups(list_counted_backups(job, own_damage, listing), all)
+            .map([&](std::set<uint64_t> further_numbers) {
+              numbers.merge(further_numbers);
+              return numbers;
+            });
+      });
 }
 
 // Adds the marked backups that the catalog has lost, and reports them to the manager.
@@ -290,6 +303,44 @@ bool free_prune_space(const Attempt& attempt, const proto::JobVolume& volume,
                        : deleted_bytes.error().code == ErrorCode::kUnavailable;
 }
 
+// An increment's inherited damage is evident only while its bases are listed.
+Result<> record_inherited_damage(Attempt& attempt, const proto::JobVolume& volume,
+                                 const std::vector<uint64_t>& removed_numbers) {
+  Result<std::set<uint64_t>> damaged_numbers =
+      list_damaged_backups(attempt.store, volume.lineage());
+  if (!damaged_numbers) {
+    return tl::unexpected(damaged_numbers.error());
+  }
+  const auto& recorded = attempt.get_lineage_state(volume.lineage()).corrupt_job_numbers();
+  damaged_numbers->insert(recorded.begin(), recorded.end());
+  if (damaged_numbers->empty()) {
+    return {};
+  }
+  const auto is_removed = [&](const JobId& id) {
+    return std::ranges::count(removed_numbers, id.number) > 0;
+  };
+  return Lineage::load_for_new_job(attempt.store, {volume.lineage(), volume.job_number()})
+      .and_then([&](const Lineage& lineage) {
+        return repository::list_backups(std::span(&lineage, 1), is_removed);
+      })
+      .and_then([&](BackupListing listing) {
+        const std::set<uint64_t> suspect_numbers = list_suspect_backups(listing, *damaged_numbers);
+        std::erase_if(listing.backups, [&](const auto& header) { return is_removed(header.id); });
+        const std::set<uint64_t> evident_numbers = list_suspect_backups(listing, *damaged_numbers);
+        std::set<uint64_t> numbers;
+        for (const repository::BackupHeader& header : listing.backups) {
+          if (const uint64_t number = header.id.number;
+              suspect_numbers.contains(number) && !evident_numbers.contains(number)) {
+            numbers.insert(number);
+            attempt.result.add_damaged_backup_ids(repository::format_job_id(header.id));
+          }
+        }
+        // A full repository must remain prunable, and the catalog records the damage too.
+        const Result<> marked = mark_damaged_backups(attempt.store, volume.lineage(), numbers);
+        return marked || marked.error().code == ErrorCode::kNoSpace ? Result<>() : marked;
+      });
+}
+
 struct Removal {
   std::vector<uint64_t> job_numbers;
   ExpectedJobs listed_jobs;  // Of the selection, if this attempt has made it.
@@ -301,6 +352,12 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
   const Result<ExpectedJobs> expected = read_expected_jobs(attempt, volume);
   if (!expected) {
     return tl::unexpected(expected.error());
+  }
+  if (!removal.job_numbers.empty()) {
+    if (Result<> recorded = record_inherited_damage(attempt, volume, removal.job_numbers);
+        !recorded) {
+      return recorded;
+    }
   }
   repository::PruneOptions options{
       *expected, attempt.get_lineage_state(volume.lineage()).first_tracked_job_number(),

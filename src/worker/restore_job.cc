@@ -9,6 +9,7 @@
 #include "worker/backup_selection.h"
 #include "worker/damage_marks.h"
 #include "worker/repository_access.h"
+#include "worker/shared_damage.h"
 #include "worker/stream_conversion.h"
 
 namespace steadydisk::worker {
@@ -16,6 +17,7 @@ namespace {
 
 using repository::BackupReader;
 
+// Omits the backups in which this attempt has found damage.
 Result<BackupReader> open_source(const Attempt& attempt) {
   const proto::RestoreJob& job = attempt.get_job().restore();
   const proto::BackupSelection& source = job.source();
@@ -37,6 +39,10 @@ Result<BackupReader> open_source(const Attempt& attempt) {
   };
   return repository::list_backups(*lineages, may_be_unreadable)
       .and_then([&](repository::BackupListing all_backups) {
+        std::erase_if(all_backups.backups, [&](const repository::BackupHeader& header) {
+          return std::ranges::count(attempt.result.damaged_backup_ids(),
+                                    repository::format_job_id(header.id)) > 0;
+        });
         return select_intact_copies(attempt.store, std::move(all_backups), source);
       })
       .and_then([&](repository::BackupListing listing) -> Result<BackupReader> {
@@ -119,12 +125,24 @@ Result<> import_backup(Attempt& attempt, const backup::Environment& environment,
 
 }  // namespace
 
+// No mark records the damage that only another cluster has found, so this tries each copy.
 Result<> run_restore(Attempt& attempt) {
-  return open_source(attempt).and_then([&](const BackupReader& reader) {
-    return attempt.access_cluster([&](const backup::Environment& environment) {
-      return import_backup(attempt, environment, reader);
+  Result<> result;
+  while (true) {
+    const Result<BackupReader> reader = open_source(attempt);
+    if (!reader) {
+      return result ? Result<>(tl::unexpected(reader.error())) : result;
+    }
+    const int damaged_count = attempt.result.damaged_backup_ids_size();
+    result = attempt.access_cluster([&](const backup::Environment& environment) {
+      return import_backup(attempt, environment, *reader);
     });
-  });
+    if (result || attempt.result.damaged_backup_ids_size() == damaged_count) {
+      return result;
+    }
+    report_shared_damage(attempt,
+                         {{reader->get_manifest().header.id.lineage, result.error().message}});
+  }
 }
 
 }  // namespace steadydisk::worker

@@ -11,6 +11,7 @@
 #include "control/job_description.h"
 #include "control/standby_rules.h"
 #include "repository/backup_reader.h"
+#include "worker/damage_marks.h"
 
 namespace steadydisk::worker {
 namespace {
@@ -36,6 +37,15 @@ Result<Candidates> read_headers(const Lineage& lineage, uint64_t applied_job_num
     }
   }
   return newest_status.map([&] { return std::move(candidates); });
+}
+
+// Omits a damaged backup if its snapshot has an intact one.
+Result<Candidates> read_candidates(const Lineage& lineage, uint64_t applied_job_number) {
+  return read_headers(lineage, applied_job_number)
+      .and_then([&](Candidates backups) {
+        return select_intact_copies(lineage.get_store(), {.backups = std::move(backups)}, {});
+      })
+      .map([](repository::BackupListing listing) { return std::move(listing.backups); });
 }
 
 uint64_t get_volume_id(const std::string& lineage) {
@@ -99,7 +109,7 @@ Result<SourceListing> list_sources(repository::ObjectStore& store, const proto::
         listing.omitted_clusters.insert(cluster);
         continue;
       }
-      Result<Candidates> backups = read_headers(lineage, /*applied_job_number=*/0);
+      Result<Candidates> backups = read_candidates(lineage, /*applied_job_number=*/0);
       if (!backups) {
         return tl::unexpected(backups.error());
       }
@@ -174,7 +184,7 @@ Result<Source> read_source(repository::ObjectStore& store, const proto::StandbyJ
     const std::pair<std::string, uint64_t> applied = split_backup_id(member.backup_id());
     Result<Candidates> backups =
         Lineage::load_lineage(store, applied.first).and_then([&](const Lineage& lineage) {
-          return read_headers(lineage, applied.second);
+          return read_candidates(lineage, applied.second);
         });
     if (!backups) {
       return tl::unexpected(backups.error());

@@ -12,6 +12,7 @@
 #include "repository/group_commit.h"
 #include "worker/attempt.h"
 #include "worker/backup_selection.h"
+#include "worker/damage_marks.h"
 #include "worker/lineage_index.h"
 #include "worker/shared_damage.h"
 #include "worker/stream_conversion.h"
@@ -100,6 +101,13 @@ Result<bool> is_commit_lost(const repository::BackupHeader& header,
   return false;
 }
 
+void add_backup_once(const repository::BackupHeader& header,
+                     std::vector<repository::BackupHeader>& backups) {
+  if (std::ranges::count(backups, header.id, &repository::BackupHeader::id) == 0) {
+    backups.push_back(header);
+  }
+}
+
 // Restores and keep counts rely on it once `damaged` is marked.
 void add_previous_copy(const repository::BackupHeader& damaged,
                        const std::vector<repository::BackupHeader>& copies,
@@ -109,7 +117,7 @@ void add_previous_copy(const repository::BackupHeader& damaged,
            copy.snapshot.identity == damaged.snapshot.identity;
   });
   if (previous != copies.rend()) {
-    backups.push_back(*previous);
+    add_backup_once(*previous, backups);
   }
 }
 
@@ -188,6 +196,17 @@ Result<> run_verification(Attempt& attempt) {
   }
   const std::vector<repository::BackupHeader> copies = listing.backups;
   remove_duplicates(listing.backups);
+  // A restore reads an older copy if the newest is marked, even if that is intact again.
+  if (listing.backups.size() < copies.size()) {
+    auto restored = select_intact_copies(attempt.store, *all_backups, job.selection());
+    if (!restored) {
+      return tl::unexpected(restored.error());
+    }
+    remove_duplicates(restored->backups);
+    for (const repository::BackupHeader& header : restored->backups) {
+      add_backup_once(header, listing.backups);
+    }
+  }
   std::map<std::string, std::string> read_errors;  // By lineage.
   Result<> status;
   Result<> unreadable_status;

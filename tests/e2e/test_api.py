@@ -346,6 +346,24 @@ def test_request_id_is_not_reused_with_another_revision(process_cluster: Process
                         expected_revision=api.read_revision("db"))
     assert code == "INVALID_ARGUMENT"
 
+    def send_change(method: str, name: str, request_id: str, **fields: object) -> str:
+        return api.get_code(method, name=name, request_id=request_id,
+                            expected_revision=api.read_revision("db"), **fields)
+
+    # The recorded reply has the export of an attachment that has ended.
+    assert send_change("AttachVolume", "db", "attach", gateway="gateway-0") == "OK"
+    assert send_change("DetachVolume", "db", "detach-2") == "OK"
+    assert send_change("AttachVolume", "db", "attach-2", gateway="gateway-0") == "OK"
+    assert send_change("AttachVolume", "db", "attach", gateway="gateway-0") == "INVALID_ARGUMENT"
+
+    cluster.run_command("snapshot", "create", "db@s")
+    cluster.run_command("volume", "detach", "db")
+    assert send_change("AttachVolume", "db@s", "open", gateway="gateway-0") == "OK"
+    assert send_change("DetachVolume", "db@s", "close", force=True) == "OK"
+    assert send_change("AttachVolume", "db@s", "open", gateway="gateway-0") == "INVALID_ARGUMENT"
+    assert send_change("AttachVolume", "db@s", "open-2", gateway="gateway-0") == "OK"
+    assert send_change("DetachVolume", "db@s", "close", force=True) == "INVALID_ARGUMENT"
+
 
 def test_repetition_succeeds_after_a_change_that_did_not_undo_it(
         process_cluster: ProcessCluster) -> None:

@@ -197,6 +197,18 @@ def test_damage_is_reported_and_the_next_backup_is_full(repository, damage):
     repository.assert_restores("second", image)
 
 
+def test_other_cluster_restores_the_intact_copy_of_a_snapshot(repository: Repository,
+                                                              shared_cluster: Cluster) -> None:
+    repository.write_range(0, 2 * MIB)
+    image = repository.take_snapshot("first")
+    repository.create_backup("first")
+    intact_packs = repository.list_files("pack")
+    repository.run_backup("create", f"{repository.name}@first", "--full")
+    flip_byte(max(set(repository.list_files("pack")) - set(intact_packs)))
+    repository.add_to(shared_cluster)
+    repository.assert_restores("first", image, shared_cluster)
+
+
 def test_verification_finds_inherited_damage_and_a_lost_manifest(repository):
     name = repository.name
 

@@ -107,7 +107,7 @@ Result<> RequestLedger::handle_request(ConnectionId id, const PeerIdentity& call
     // A client that has lost the reply may pass a newer revision too. But after such a change, the
     // recorded success would claim a state that its caller knows to have ended.
     if (has_seen_undoing_change(context_.state, request, entry->record.request_id(),
-                                entry->record.reply().revision())) {
+                                entry->record.reply())) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the request with id '{}' has succeeded, and another has undone it before "
                         "expected_revision={}; use a new id to make the change again",

@@ -4,8 +4,10 @@
 #include <functional>
 
 #include "base/checksum.h"
+#include "base/export_name.h"
 #include "base/rare_path.h"
 #include "base/version.h"
+#include "manager/state/export_names.h"
 #include "manager/volume/attachment.h"
 
 namespace steadydisk {
@@ -321,16 +323,31 @@ bool has_label(const proto::VolumeRecord& record, const proto::VolumeLabel& expe
 }
 
 // False for a request that asks for an event, such as a revert, since no later one undoes that.
-bool lacks_requested_state(const Request& request, const VolumeState& volume,
-                           const Subject& subject) {
+bool lacks_requested_state(ClusterState& state, const Request& request,
+                           const proto::AdminReply& reply, const Subject& subject) {
+  const auto [volume_name, snapshot_name] = split_export_name(subject.name);
+  const VolumeState& volume = *state.find_volume(volume_name);
   const proto::VolumeRecord& record = volume.record;
+  const proto::SnapshotRecord* snapshot =
+      snapshot_name ? &volume.snapshots.at(*snapshot_name) : nullptr;
+  const std::string& gateway = request.attach_volumes().gateway();
+  const auto is_export_replaced = [&](const proto::ExportInfo& info) {
+    return info.name() == record.name() && !info.nbd_export().empty() &&
+           info.nbd_export() !=
+               format_nbd_export(state, make_attachment_export(state, record, gateway));
+  };
   const proto::LimitVolumes& limits = request.limit_volumes();
   const proto::MigrateVolumes& migration = request.migrate_volumes();
   switch (request.body_case()) {
     case Request::kAttachVolumes:
-      return subject.is_volume && record.gateway() != request.attach_volumes().gateway();
+      return snapshot != nullptr
+                 ? record.gateway() != gateway &&
+                       std::ranges::count(snapshot->gateways(), gateway) == 0
+                 : record.gateway() != gateway ||
+                       std::ranges::any_of(reply.exports(), is_export_replaced);
     case Request::kDetachVolumes:
-      return subject.is_volume && request.subject_id() == 0 && !record.gateway().empty();
+      return snapshot != nullptr ? !snapshot->gateways().empty()
+                                 : request.subject_id() == 0 && !record.gateway().empty();
     case Request::kFenceGateway:
       return true;  // Its subjects are what the gateway has now.
     case Request::kMigrateVolumes:
@@ -348,8 +365,7 @@ bool lacks_requested_state(const Request& request, const VolumeState& volume,
       return !std::ranges::all_of(request.label_volume().labels(),
                                   std::bind_front(has_label, std::cref(record)));
     case Request::kShareSnapshots:
-      return volume.snapshots.at(subject.name.substr(record.name().size() + 1)).is_shared() !=
-             request.share_snapshots().is_shared();
+      return snapshot != nullptr && snapshot->is_shared() != request.share_snapshots().is_shared();
     default:
       return false;
   }
@@ -436,22 +452,20 @@ Result<> check_request_order(ClusterState& state, const Request& request,
 }
 
 bool has_seen_undoing_change(ClusterState& state, const Request& request, uint64_t request_id,
-                             uint64_t reply_revision) {
-  if (!request.issue_clock().is_expected_revision() || reply_revision == 0) {
+                             const proto::AdminReply& reply) {
+  if (!request.issue_clock().is_expected_revision() || reply.revision() == 0) {
     return false;
   }
   Request answered = request;
   answered.set_request_id(request_id);
-  answered.mutable_issue_clock()->set_next_id(reply_revision);
+  answered.mutable_issue_clock()->set_next_id(reply.revision());
   return std::ranges::any_of(
       SubjectResolver(state, answered, describe_request(answered)).take_subjects(),
       [&](const Subject& subject) {
         return (subject.is_volume || subject.snapshot_id != 0) && !subject.is_newer &&
                subject.stamp != nullptr && has_later_conflict(answered, *subject.stamp) &&
                subject.stamp->id() < request.issue_clock().next_id() &&
-               lacks_requested_state(
-                   request, *state.find_volume(subject.name.substr(0, subject.name.find('@'))),
-                   subject);
+               lacks_requested_state(state, request, reply, subject);
       });
 }
 
