@@ -13,4 +13,13 @@ learned that its base is damaged.
 
 **Test.** `AttemptTest.DamagedCopyOfASnapshotHidesNoIntactOne`.
 
-**Cost.** One listing for each volume with two backups of a snapshot. A standby still takes the newest.
+**Cost.** One listing for each volume with two backups of a snapshot.
+
+**Later.** Another independent tester (a model) found three readers that disagreed with this rule.
+
+- A standby took the marked backup. It now selects as a restore does.
+- `verify` read only the newest backup if that was marked but intact again, and passed while the restore read a damaged older one. It now reads both.
+- Another cluster writes no mark, so each of its restores failed. A restore now continues with the previous backup in the same attempt.
+
+`AttemptTest.VerificationAndStandbyReadTheCopyThatARestoreReads` and `test_other_cluster_restores_the_intact_copy_of_a_snapshot` show them. A standby
+still avoids only the damage that the source has marked.

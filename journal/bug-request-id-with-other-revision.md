@@ -21,3 +21,6 @@ its message says that the first attempt had succeeded. A revert, resize or delet
 **Tests.** `test_request_id_is_not_reused_with_another_revision` and `test_repetition_succeeds_after_a_change_that_did_not_undo_it`.
 
 **Cost and limits.** A repetition that reads the revision again can get another answer than its first attempt. One with the first revision never does.
+
+**Later.** An independent tester (a model) found two states that the fix did not compare: a snapshot's gateways, and the export in an attach's recorded reply, which a later
+attachment to the same gateway replaces. Both now count, and `test_request_id_is_not_reused_with_another_revision` has them.

@@ -13,6 +13,15 @@ member of that has answered or the grant is above the record's. One member suffi
 
 **Tests.** `RestoreReplacedGroupsTest` and `CatalogMergeTest.GroupThatHasServedReplacesAnUnusedOne`.
 
-**Limits.** If no member of the replacement answers, nothing shows that it exists (`SilentReplacementPreventsAnEmptyVolume`, an expected failure).
-Refusing the attach while two nodes are silent was considered, and not built. It would also block every unused volume after an ordinary restore, and the
-leader's own snapshot update would make the abandoned group count as served before its replacement reports.
+**A silent replacement.** If no member of the replacement answers, nothing shows that it exists, and the volume attached empty
+(`SilentReplacementPreventsAnEmptyVolume`). Two nodes hold each write. So while two are silent, a merge now marks each volume with a group that has not served as
+incomplete (`may_have_replaced_groups`). That refuses an attach, and also withholds the snapshot update, which would make the abandoned group count as served.
+The leader merges again once fewer than two are silent. A later merge exempts the groups that this catalog has placed or confirmed (`RestoreUnusedVolumeTest`).
+
+The first attempt set the mark inside `merge_volume`. Two existing tests showed that it then also suppressed the fence of a silent owner, and the removal of a failed
+clone. It is now set after those steps.
+
+**Cost.** After a restore that two nodes miss, every unused volume waits for one of them, and so do its consistency group's snapshots. One more merge follows.
+
+**Limits.** A restore without `catalog restore` runs no merge if every process with newer state is down (`SilentReplacementPreventsAnEmptyVolumeWithoutAMerge`, an expected failure).
+The leader then sees what it would after a failover. Applying the rule there would block new volumes after each failover with two nodes down.

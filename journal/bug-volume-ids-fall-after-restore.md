@@ -7,11 +7,13 @@ name had a lower id. A standby [takes the highest id](bug-standby-selected-wrong
 
 **Cause.** Each leader skips up to 2^40 ids, and a merge continues above only those that are reported. A deleted volume reported none.
 
-**Fix, in part.** A node's inventory has the highest member id that it has deleted since its start.
+**Fix.** A node's registration has the highest member id that it has deleted. A merge continues above it, and so does a leader that ran no merge or that
+the node reaches later. From version 5 on, the node saves the id after its identity's fields, where a store without it still decodes. It saves only when the id enters
+another block of 2^20, since a manager skips 2^32 more.
 
-**Rejected.** The node's identity could store that id, but a store of version 5 would then no longer decode. A floor from the wall clock cannot exceed the
-random skips: below 2^53, it gains 2^40 only in six days. A manifest has no time but its snapshot's, which a `backup restore` preserves.
+**Rejected.** A floor from the wall clock cannot exceed the random skips: below 2^53, it gains 2^40 only in six days. A fixed margin fails at the second restore of one
+backup. A manifest has no time but its snapshot's, which a `backup restore` preserves.
 
-**Test.** `RestoreIdOrderTest`. Its case in which all nodes restart is an expected failure.
+**Test.** `RestoreIdOrderTest`. Below version 5, a restart of the nodes still loses the id (`UnfinalizedRestoreIdOrderTest`, an expected failure).
 
-**Cost.** None.
+**Cost and limits.** About one write of the identity for each node and leadership. A volume that is created before any node of the deleted one has registered can still get a lower id.

@@ -18,7 +18,7 @@ class RestoreReplacedGroupsTest : public RestoreEvidenceFixture {
     ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
     later_backup = cluster.get_etcd().get_items();
     const proto::GroupInfo original = get_volume("w").groups(0);
-    const std::vector<NodeHost*> original_nodes = list_group_nodes(original, 2);
+    original_nodes = list_group_nodes(original, 2);
     world.get_network().set_partitioned(original_nodes[0]->get_name(), "manager0", true);
     start_restore();
     const auto is_replaced = [&] {
@@ -46,6 +46,7 @@ class RestoreReplacedGroupsTest : public RestoreEvidenceFixture {
   }
 
   SimulatedEtcd::Items later_backup;
+  std::vector<NodeHost*> original_nodes;
 };
 
 TEST_F(RestoreReplacedGroupsTest, LaterBackupAdoptsTheGroupThatHasData) {
@@ -79,7 +80,17 @@ TEST_F(RestoreReplacedGroupsTest, SilentReplacementPreventsAnEmptyVolumeWithoutA
   set_backup(later_backup);
   crash_nodes(list_group_nodes(get_volume("w").groups(0), 3));
   restore_with_original_members();
-  const bool is_attached = attach_volume("w");
+  EXPECT_FALSE(attach_volume("w"));
+}
+
+TEST_F(RestoreReplacedGroupsTest, SilentReplacementPreventsAnEmptyVolumeWithoutAMerge) {
+  set_backup(later_backup);
+  std::vector<NodeHost*> nodes = list_nodes();
+  std::erase_if(nodes, [&](NodeHost* node) { return std::ranges::count(original_nodes, node); });
+  crash_nodes(nodes);
+  cluster.get_gateways().front()->crash(CrashKind::kKill);
+  restore_with_original_members();
+  const bool is_attached = run_request("attach_volumes {{ names: 'w' gateway: 'gateway1' }}");
   run_expected_failure([&] { EXPECT_FALSE(is_attached); });
 }
 
