@@ -19,9 +19,11 @@ incomplete (`may_have_replaced_groups`). That refuses an attach, and also withho
 The leader merges again once fewer than two are silent. A later merge exempts the groups that this catalog has placed or confirmed (`RestoreUnusedVolumeTest`).
 
 The first attempt set the mark inside `merge_volume`. Two existing tests showed that it then also suppressed the fence of a silent owner, and the removal of a failed
-clone. It is now set after those steps.
+clone. It is now set after those steps. The second counted every silent node id. Seeds 520000157 and 520000258 with `--feature catalog_restores` then kept a volume blocked
+with all nodes up, since each disk that was replaced after the backup leaves an id without a store. So the catalog must know the store of one silent node.
 
 **Cost.** After a restore that two nodes miss, every unused volume waits for one of them, and so do its consistency group's snapshots. One more merge follows.
 
-**Limits.** A restore without `catalog restore` runs no merge if every process with newer state is down (`SilentReplacementPreventsAnEmptyVolumeWithoutAMerge`, an expected failure).
+**Limits.** Nothing is marked if every silent node joined after the backup (`SilentReplacementOnNewNodesPreventsAnEmptyVolume`, an expected failure): no inventory
+tells such a node from a replaced disk. A restore without `catalog restore` runs no merge if every process with newer state is down (`SilentReplacementPreventsAnEmptyVolumeWithoutAMerge`, an expected failure).
 The leader then sees what it would after a failover. Applying the rule there would block new volumes after each failover with two nodes down.

@@ -40,7 +40,7 @@ class CatalogMerge {
     merge_processes(catalog_, inventory_);
     unpack_volumes();
     collect_evidence();
-    const UnusedGroups unused_groups(*catalog_.cluster, volumes_, is_continuation);
+    const UnusedGroups unused_groups(catalog_, volumes_, is_continuation);
     const auto version = static_cast<FormatVersion>(catalog_.cluster->format_version());
     for (auto entry = volumes_.begin(); entry != volumes_.end();) {
       const VolumeEvidence& evidence = evidence_[entry->first];

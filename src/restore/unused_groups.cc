@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "catalog/silent_nodes.h"
+
 namespace steadydisk {
 
-UnusedGroups::UnusedGroups(const proto::ClusterRecord& cluster,
-                           const std::map<uint64_t, VolumeRecords>& volumes, bool is_continuation)
-    : are_two_nodes_silent_(cluster.silent_node_ids_size() >= 2) {
+UnusedGroups::UnusedGroups(const CatalogContents& catalog,
+                           const std::map<uint64_t, VolumeRecords>& volumes, bool is_continuation) {
+  const proto::ClusterRecord& cluster = *catalog.cluster;
+  may_replacement_be_silent_ = may_silent_nodes_hide_group(
+      cluster, [&](uint32_t id) -> const proto::NodeRecord& { return catalog.nodes[id - 1]; });
   for (const auto& [id, records] : volumes) {
     const proto::VolumeRecord& volume = records.volume;
     const bool was_incomplete = volume.has_incomplete_merge();
@@ -24,7 +28,7 @@ UnusedGroups::UnusedGroups(const proto::ClusterRecord& cluster,
 
 bool UnusedGroups::mark_volumes(std::map<uint64_t, VolumeRecords>& volumes,
                                 const std::map<uint64_t, VolumeEvidence>& evidence) const {
-  if (!are_two_nodes_silent_) {
+  if (!may_replacement_be_silent_) {
     return false;
   }
   bool is_any_marked = false;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "catalog/catalog_loader.h"
 #include "restore/volume_evidence.h"
 
 namespace steadydisk {
@@ -12,7 +13,7 @@ namespace steadydisk {
 class UnusedGroups {
  public:
   // `volumes` must not have been merged yet.
-  UnusedGroups(const proto::ClusterRecord& cluster,
+  UnusedGroups(const CatalogContents& catalog,
                const std::map<uint64_t, VolumeRecords>& volumes, bool is_continuation);
 
   // Sets may_have_replaced_groups in the merged `volumes` with such a group. True if there is any.
@@ -20,7 +21,7 @@ class UnusedGroups {
                     const std::map<uint64_t, VolumeEvidence>& evidence) const;
 
  private:
-  bool are_two_nodes_silent_;
+  bool may_replacement_be_silent_ = false;
   std::set<uint64_t> confirmed_group_ids_;        // By the previous merge, or placed since.
   std::map<uint64_t, uint64_t> recorded_epochs_;  // By volume id.
 };

@@ -14,9 +14,9 @@
 #include "simio/expected_failure.h"
 #include "worker/backup_index.h"
 #include "worker/damage_marks.h"
-#include "worker/standby_source.h"
 #include "worker/lineage_index.h"
 #include "worker/repository_access.h"
+#include "worker/standby_source.h"
 
 namespace steadydisk::worker {
 namespace {

@@ -20,8 +20,8 @@ class CutChecker {
 
   // The job number of the first of one lineage's usable `backups` that has no other member, or
   // whose other members are all intact. If it lacks volumes of its group, also that of the first
-  // backup of a cut of which every volume has an intact one, and at most one with a commit. That can
-  // be any of `all_backups`, which has the damaged ones too. Blocks.
+  // backup of a cut of which every volume has an intact one, and at most one with a commit. That
+  // can be any of `all_backups`, which has the damaged ones too. Blocks.
   Result<std::set<uint64_t>> find_restorable_backups(
       std::span<const repository::BackupHeader> backups,
       std::span<const repository::BackupHeader> all_backups);

@@ -6,6 +6,7 @@
 #include "catalog/catalog_mark.h"
 #include "catalog/limit_order.h"
 #include "catalog/revert_intent.h"
+#include "catalog/silent_nodes.h"
 #include "group/layout.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
@@ -130,16 +131,6 @@ bool is_export_open(const ClusterState& state, const VolumeState& volume) {
              0;
 }
 
-std::vector<std::string> list_awaited_node_names(const ClusterState& state) {
-  std::vector<std::string> names;
-  for (const NodeId id : state.get_cluster_record().silent_node_ids()) {
-    if (!state.get_node(id).record.is_replaced()) {
-      names.push_back(state.get_node(id).record.name());
-    }
-  }
-  return names;
-}
-
 // Fails if the last merge is incomplete, or nodes on `host_count` hosts are silent.
 Result<> check_silent_hosts(const ClusterState& state, size_t host_count, std::string_view period,
                             absl::FunctionRef<bool(const NodeState&)> is_silent) {
@@ -188,7 +179,13 @@ bool has_committed_revision(const VolumeState& volume, uint64_t revision) {
 }
 
 Result<> check_merge_is_complete(const ClusterState& state) {
-  if (const std::vector<std::string> names = list_awaited_node_names(state); names.size() >= 2) {
+  std::vector<std::string> names;
+  for (const NodeId id : state.get_cluster_record().silent_node_ids()) {
+    if (!state.get_node(id).record.is_replaced()) {
+      names.push_back(state.get_node(id).record.name());
+    }
+  }
+  if (names.size() >= 2) {
     return make_error(ErrorCode::kUnavailable,
                       "nodes {} have not reported since a catalog restore, and may hold volumes "
                       "that the catalog lacks; start them, or use `node remove --force`",
@@ -269,9 +266,12 @@ std::optional<std::string> find_mergeable_volume(const ClusterState& state, Node
       return fmt::format("node '{}' holds unknown replicas", node.record.name());
     }
   }
-  if (state.get_cluster_record().has_unconfirmed_groups() &&
-      list_awaited_node_names(state).size() < 2) {
-    return "the nodes that missed the last merge have returned";
+  if (const proto::ClusterRecord& cluster = state.get_cluster_record();
+      cluster.has_unconfirmed_groups() &&
+      !may_silent_nodes_hide_group(cluster, [&](NodeId id) -> const proto::NodeRecord& {
+        return state.get_node(id).record;
+      })) {
+    return "the nodes that missed the last merge have returned, or are gone";
   }
   for (const proto::ReplicaReport& report : heartbeat.replicas()) {
     const GroupEntry* group = state.find_group(report.group_id());

@@ -340,11 +340,10 @@ bool lacks_requested_state(ClusterState& state, const Request& request,
   const proto::MigrateVolumes& migration = request.migrate_volumes();
   switch (request.body_case()) {
     case Request::kAttachVolumes:
-      return snapshot != nullptr
-                 ? record.gateway() != gateway &&
-                       std::ranges::count(snapshot->gateways(), gateway) == 0
-                 : record.gateway() != gateway ||
-                       std::ranges::any_of(reply.exports(), is_export_replaced);
+      return snapshot != nullptr ? record.gateway() != gateway &&
+                                       std::ranges::count(snapshot->gateways(), gateway) == 0
+                                 : record.gateway() != gateway ||
+                                       std::ranges::any_of(reply.exports(), is_export_replaced);
     case Request::kDetachVolumes:
       return snapshot != nullptr ? !snapshot->gateways().empty()
                                  : request.subject_id() == 0 && !record.gateway().empty();

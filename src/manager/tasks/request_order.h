@@ -24,8 +24,8 @@ Result<> check_subject_id(ClusterState& state, const proto::AdminRequest& reques
 // an API call that changes an existing object without a valid expected_revision.
 Result<> check_request_order(ClusterState& state, const proto::AdminRequest& request,
                              const RequestDescriptor& descriptor);
-// True if another request has undone the one with `request_id` on the same object, after its `reply`
-// and before the expected_revision of `request`.
+// True if another request has undone the one with `request_id` on the same object, after its
+// `reply` and before the expected_revision of `request`.
 bool has_seen_undoing_change(ClusterState& state, const proto::AdminRequest& request,
                              uint64_t request_id, const proto::AdminReply& reply);
 // True if an earlier attempt of the request may have preceded the allocation of `id`, and the

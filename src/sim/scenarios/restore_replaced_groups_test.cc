@@ -94,6 +94,21 @@ TEST_F(RestoreReplacedGroupsTest, SilentReplacementPreventsAnEmptyVolumeWithoutA
   run_expected_failure([&] { EXPECT_FALSE(is_attached); });
 }
 
+TEST_F(RestoreReplacedGroupsTest, SilentReplacementOnNewNodesPreventsAnEmptyVolume) {
+  const std::vector<NodeHost*> nodes = list_group_nodes(get_volume("w").groups(0), 3);
+  for (const NodeHost* node : nodes) {
+    proto::NodeRecord placeholder;
+    placeholder.set_id(get_node_id(*node));
+    later_backup.at(make_key(placeholder)).value = placeholder.SerializeAsString();
+  }
+  set_backup(later_backup);
+  mark_backup();
+  crash_nodes(nodes);
+  restore_with_original_members();
+  const bool is_attached = attach_volume("w");
+  run_expected_failure([&] { EXPECT_FALSE(is_attached); });
+}
+
 // Two nodes without a copy of the unused volume "w" miss a restore.
 class RestoreUnusedVolumeTest : public RestoreEvidenceFixture {
  protected:
@@ -130,7 +145,8 @@ TEST_F(RestoreUnusedVolumeTest, AttachWaitsUntilOneNodeReturns) {
 
 TEST_F(RestoreUnusedVolumeTest, AttachWaitsUntilOneNodeIsRemoved) {
   EXPECT_FALSE(attach_volume("w"));
-  ASSERT_TRUE(run_request("change_nodes {{ names: '{}' action: REMOVE force: true }}", silent_nodes[0]->get_name()));
+  ASSERT_TRUE(run_request("change_nodes {{ names: '{}' action: REMOVE force: true }}",
+                          silent_nodes[0]->get_name()));
   wait_for_merge();
   EXPECT_TRUE(attach_volume("w"));
   expect_stable_leader();

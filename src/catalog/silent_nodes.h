@@ -1,0 +1,27 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+
+#include "catalog/catalog.pb.h"
+
+namespace steadydisk {
+
+// True if two nodes that missed the last merge have yet to report, and the catalog knows the store
+// of one. Each disk that was replaced since the backup leaves an id without a store, for good.
+inline bool may_silent_nodes_hide_group(
+    const proto::ClusterRecord& cluster,
+    absl::FunctionRef<const proto::NodeRecord&(uint32_t /*node_id*/)> get_node) {
+  int silent_count = 0;
+  bool is_any_store_known = false;
+  for (const uint32_t id : cluster.silent_node_ids()) {
+    if (const proto::NodeRecord& node = get_node(id); !node.is_replaced()) {
+      ++silent_count;
+      is_any_store_known |= node.store_id() != 0;
+    }
+  }
+  return silent_count >= 2 && is_any_store_known;
+}
+
+}  // namespace steadydisk
