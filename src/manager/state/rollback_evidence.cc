@@ -6,6 +6,7 @@
 #include "catalog/catalog_mark.h"
 #include "catalog/limit_order.h"
 #include "catalog/revert_intent.h"
+#include "catalog/silent_nodes.h"
 #include "group/layout.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
@@ -265,9 +266,17 @@ std::optional<std::string> find_mergeable_volume(const ClusterState& state, Node
       return fmt::format("node '{}' holds unknown replicas", node.record.name());
     }
   }
+  if (const proto::ClusterRecord& cluster = state.get_cluster_record();
+      cluster.has_unconfirmed_groups() &&
+      !may_silent_nodes_hide_group(cluster, [&](NodeId id) -> const proto::NodeRecord& {
+        return state.get_node(id).record;
+      })) {
+    return "the nodes that missed the last merge have returned, or are gone";
+  }
   for (const proto::ReplicaReport& report : heartbeat.replicas()) {
     const GroupEntry* group = state.find_group(report.group_id());
     if (group != nullptr && group->volume->record.has_incomplete_merge() &&
+        !group->volume->record.incomplete_merge().may_have_replaced_groups() &&
         !group->volume->record.incomplete_merge().lacks_groups() &&
         has_reported_quorum(*group->volume)) {
       return fmt::format("the copies of volume '{}' have returned", group->volume->record.name());
