@@ -72,6 +72,22 @@ TEST_F(ReadTest, AvoidsASlowDeviceAndAnIncompleteMember) {
   EXPECT_LE(refusal_count, 2);
 }
 
+TEST_F(ReadTest, RisingHedgeDelayPostponesNoRetryFarBeyondTheAgeOfTheRead) {
+  refuse_requests<ReadRequest>(
+      Reason::kBusy, [](NodeId, const ReadRequest& request) { return request.blocks.first == 0; });
+  const auto refused_read = start_read(*volume, 0, 512);
+  nodes.device_delays = {{1, 400ms}, {2, 400ms}, {3, 400ms}};
+  for (int count = 0; count < 100; ++count) {
+    start_read(*volume, kBlockSize, 512);
+  }
+  world.run_for(1s);
+  ASSERT_FALSE(refused_read->has_value());
+  nodes.find_refusal = nullptr;
+  nodes.device_delays.clear();
+  world.run_for(1500ms);
+  EXPECT_TRUE(refused_read->has_value());
+}
+
 TEST_F(ReadTest, ARemovedMemberDoesNotConfirm) {
   group.membership = {.generation = 2, .voters = {{2, 2}, {3, 3}, {4, 4}}};
   EXPECT_EQ(read_sectors(0, 512), "a");

@@ -176,8 +176,12 @@ void GroupRead::end_round() {
   is_round_ended_ = true;
   // Under overload, rounds at a fixed rate would alone keep the members busy with refusing them.
   const Duration hedge_delay = options_.is_background ? 0ns : get_hedge_delay().get_delay();
-  timer_.start(compute_backoff(std::max(kInitialRetryDelay, hedge_delay / 4), round_count_++,
-                               std::clamp(16 * hedge_delay, kMaxRetryDelay, kMaxRoundTimeout)),
+  const Duration initial_delay = std::max(kInitialRetryDelay, hedge_delay / 4);
+  // The short rounds from before a rise of the hedge delay must not multiply the new one.
+  const Duration max_delay =
+      std::min(initial_delay + (now - start_time_),
+               std::clamp(16 * hedge_delay, kMaxRetryDelay, kMaxRoundTimeout));
+  timer_.start(compute_backoff(initial_delay, round_count_++, max_delay),
                [this] { retry_round(); });
 }
 
