@@ -7,6 +7,7 @@
 #include "manager/jobs/lineage_tracking.h"
 #include "manager/manager_fixture.h"
 #include "manager/worker_fake.h"
+#include "simio/expected_failure.h"
 #include "worker/retention.h"
 
 namespace steadydisk {
@@ -240,6 +241,31 @@ TEST_F(ImportJobTest, RestoreDoesNotResumeAnImportOutsideItsConsistencyGroup) {
   EXPECT_THAT(get_failure("start_jobs { repository: 'r' restores { restores { target: 'new' job { "
                           "source { volume: 'old' snapshot: 's' } consistency_group: 'db' } } } }"),
               HasSubstr("is not in consistency group 'db'"));
+}
+
+TEST_F(ImportJobTest, GroupSizeOfAnImportedSnapshotOmitsOnlyTheLaterVolumesWithoutAnImport) {
+  ASSERT_EQ(get_failure("create_volumes { names: 'first' size_bytes: 1073741824 "
+                        "consistency_group: 'g' }"),
+            "");
+  const uint64_t grant =
+      run_request(fmt::format("change_import {{ volume: 'first' {} created_unix_seconds: 1 "
+                              "cut_identity: 'cut' }}",
+                              kStream))
+          .import_state()
+          .grant();
+  for (const std::string& request :
+       {fmt::format("change_import {{ action: START_WRITES volume: 'first' grant: {} }}", grant),
+        fmt::format("create_snapshots {{ names {{ volume: 'first' snapshot: 's' }} "
+                    "import_grant: {} }}",
+                    grant),
+        fmt::format("create_volumes {{ names: 'second' size_bytes: 1073741824 "
+                    "consistency_group: 'g' first_import {{ {} }} }}",
+                    kStream),
+        std::string("create_volumes { names: 'third' size_bytes: 4096 consistency_group: 'g' }")}) {
+    ASSERT_EQ(get_failure(request), "");
+  }
+  start_backups("snapshots { volume: 'first' snapshot: 's' }");
+  EXPECT_EQ(wait_for_attempt().second.backup().group_volume_count(), 2);
 }
 
 TEST_F(ImportJobTest, ImportWaitsForTheCreationOfItsVolume) {
@@ -852,6 +878,23 @@ TEST_F(JobTest, ExpiredBaseIsDeletedOnceALaterBackupReplacesIt) {
   EXPECT_THAT(list_scheduled_snapshots(), ElementsAre(volume.snapshot()));
 }
 
+TEST_F(JobTest, NewLeaderDeletesAnExpiredBaseOnceALaterBackupReplacesIt) {
+  set_schedule("s", 300, 2);
+  worker_.finish_attempt(wait_for_attempt().first);
+  finish_removal(wait_for_assignment());
+  const auto [attempt_id, increment] = wait_for_attempt();
+  world_.run_for(5s);
+  restart_manager();
+  world_.run_for(5s);
+  worker_.finish_attempt(attempt_id);
+  world_.run_for(10s);
+
+  const proto::AdminReply reply = run_request("list_snapshots { volume: 'v0' }");
+  EXPECT_EQ(std::ranges::count(reply.snapshots(), increment.volumes(0).base_snapshot(),
+                               &proto::SnapshotInfo::name),
+            0);
+}
+
 TEST_F(JobTest, RepeatedRunDoesNotBackASnapshotUpAgain) {
   for (const char* request : {"change_tenant { name: 't' quota { snapshot_count: 1 } }",
                               "create_volumes { names: 't/full' size_bytes: 4096 }",
@@ -895,6 +938,21 @@ TEST_F(JobTest, FrequentScheduleNeitherPassesNorStarvesARareOne) {
     worker_.finish_attempt(attempt_id);
   }
   EXPECT_GE(rare_backup_count, 3);
+}
+
+TEST_F(JobTest, RetriedBackupOfARareScheduleIsIncremental) {
+  set_schedule("frequent", 10, 1);
+  set_schedule("rare", 600, 1);
+  for (int failure_count = 0;;) {
+    const auto [attempt_id, job] = wait_for_attempt();
+    const bool is_rare = job.has_backup() && job.schedule() == "rare";
+    if (is_rare && ++failure_count == 6) {
+      run_expected_failure([volume = job.volumes(0)] { EXPECT_NE(volume.base_snapshot(), ""); });
+      return;
+    }
+    worker_.finish_attempt(
+        attempt_id, is_rare ? make_failed_result(ErrorCode::kUnavailable) : proto::JobResult());
+  }
 }
 
 TEST_F(JobTest, SkippedScheduledBackupIsReported) {

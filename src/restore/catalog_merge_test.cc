@@ -146,6 +146,19 @@ TEST_F(CatalogMergeTest, GroupThatHasServedReplacesAnUnusedOne) {
   EXPECT_EQ(merge_group_id(), 20);
 }
 
+// This catalog has placed its group, and has created no member yet.
+TEST_F(CatalogMergeTest, UnstartedCloneOfADeletedSnapshotIsDropped) {
+  proto::VolumeRecord& clone = get_catalog().volumes.front();
+  clone.clear_is_ready();
+  for (const uint32_t node_id : {1, 2, 3, 4, 5, 6}) {
+    add_answer(node_id);
+  }
+  ASSERT_EQ(merge_volumes().size(), 1);
+  clone.mutable_origin()->set_volume_id(5);
+  clone.mutable_origin()->set_name("s");
+  EXPECT_EQ(merge_volumes().size(), 0);
+}
+
 TEST_F(CatalogMergeTest, StaleMemberOfAFinishedCloneDoesNotEraseIt) {
   add_answer(4,
              "replicas { group_id: 20 member_id: 24 generation: 1 is_copying: true "
@@ -513,6 +526,17 @@ TEST_F(CatalogMergeTest, UnusedCloneOfADeletedSnapshotIsRemoved) {
   EXPECT_EQ(merge_volumes().size(), 0);
   clone.set_grant(1);
   EXPECT_EQ(merge_volumes().size(), 1);
+}
+
+// An empty member would count as a copy that has yet to report, and block the deletion.
+TEST_F(CatalogMergeTest, MissingMembersOfACloneOfADeletedSnapshotAreNotCreated) {
+  proto::VolumeRecord& clone = get_catalog().volumes[0];
+  clone.clear_is_ready();
+  clone.mutable_origin()->set_volume_id(5);
+  get_catalog().stripes[0].mutable_groups(0)->mutable_voters(0)->set_start_count(1);
+  apply_merge();
+  ASSERT_TRUE(get_catalog().volumes.at(0).is_ready());
+  EXPECT_EQ(get_catalog().stripes.at(0).groups(0).voters(0).start_count(), 0);
 }
 
 TEST_F(CatalogMergeTest, AdoptsTheClusterVersionOfItsNodes) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -46,6 +47,11 @@ class ExportLease {
   virtual Result<> admit_client() = 0;
   // Replaces admit_client() for a client that is known to have used these very exports.
   virtual void readmit_client() {}
+  // Call before readmit_client(), with the tokens that the client's previous lease has used. A base
+  // with another token is a later snapshot of the same name, and counts as deleted.
+  virtual void retain_bases(const std::vector<ExportToken>& /*tokens*/) {}
+  // The tokens of retain_bases() that are no longer exported, if the client may lack them.
+  virtual std::vector<ExportToken> list_ended_base_tokens() const { return {}; }
   // Call once for an admitted client. After a restart of the gateway, its exports then stay in use
   // until that process has reconnected or exited.
   virtual void record_client_process(const ClientAddress& /*client*/) {}
@@ -57,6 +63,14 @@ class ExportLease {
   // The result replaces record_clean_end(), and may outlive the handle but not the directory. Later
   // exports refuse the plain names until it has been called and destroyed.
   virtual Callback<> defer_clean_end() { return nullptr; }
+
+  // For a client that was admitted by the export's plain name. Reports a stamp, which is nonzero
+  // while no other client may use that name: at once, and then within each change, until the result
+  // is destroyed. `previous_stamp` is zero, or the last that an earlier process has reported.
+  virtual std::shared_ptr<void> subscribe_to_sole_use(uint64_t /*previous_stamp*/,
+                                                      Callback<uint64_t> /*on_change*/) {
+    return nullptr;
+  }
 };
 
 }  // namespace steadydisk

@@ -11,6 +11,7 @@
 #include "repository/image_fixture.h"
 #include "repository/memory_store_fake.h"
 #include "repository/prune.h"
+#include "simio/expected_failure.h"
 #include "worker/backup_index.h"
 #include "worker/damage_marks.h"
 #include "worker/lineage_index.h"
@@ -51,7 +52,8 @@ class AttemptTest : public testing::Test {
     for (proto::JobVolume& volume : *assignment_.mutable_job()->mutable_volumes()) {
       volume.set_job_number(next_job_number_++);
     }
-    Attempt attempt{assignment_, store_, progress_, [](ClusterAction) { return Result<>(); }, unix_seconds_};
+    Attempt attempt{assignment_, store_, progress_, [](ClusterAction) { return Result<>(); },
+                    unix_seconds_};
     if (const Result<> status = run_job(attempt); !status) {
       set_job_error(attempt.result, status.error());
     }
@@ -91,10 +93,35 @@ class AttemptTest : public testing::Test {
     next_job_number_ = job_number;
     return run_attempt();
   }
+  // A backup of the snapshot `epoch` of a group with two volumes.
+  void write_member(const repository::JobId& id, uint64_t epoch, const std::string& commit_id,
+                    uint64_t base_number = 0) {
+    auto request = repository::make_request(id, base_number, 2);
+    request.header.snapshot.epoch = epoch;
+    request.header.snapshot.identity = std::to_string(epoch);
+    request.header.snapshot.cut_identity = fmt::format("cut{}", epoch);
+    request.header.snapshot.group_volume_count = 2;
+    request.header.group_commit_id = commit_id;
+    ASSERT_TRUE(write_image(store_, request, base_number == 0 ? Image() : Image{9, 9}, {9, 9}));
+  }
+  void write_cut(uint64_t number, uint64_t base_number = 0) {
+    const repository::GroupCommit commit{std::to_string(number),
+                                         {{lineage_, number}, {peer_, number}}};
+    for (const repository::JobId& member : commit.members) {
+      write_member(member, number, commit.id, base_number);
+    }
+    ASSERT_TRUE(repository::commit_group(store_, commit));
+  }
+  std::vector<uint64_t> select_beyond_newest() {
+    assign_prune(proto::JobAssignment::SELECT).set_keep_count(1);
+    const auto numbers = run_attempt().prune_selection().lineages().at(lineage_).numbers();
+    return {numbers.begin(), numbers.end()};
+  }
   proto::LineageState& get_state() { return (*assignment_.mutable_lineages())[lineage_]; }
   std::string get_manifest_key(uint64_t number) { return format_object_key({{lineage_, number}}); }
 
   const std::string lineage_ = make_lineage_name("disk", 1, 1);
+  const std::string peer_ = make_lineage_name("log", 1, 2);
   repository::MemoryStore store_;
   proto::JobAssignment assignment_;
   AttemptProgress progress_;
@@ -501,6 +528,21 @@ TEST_F(AttemptTest, IndexedBackupThatEveryListingOmitsStopsPrunesAndListings) {
   EXPECT_EQ(list_shard().page().backups_size(), 4);
 }
 
+// The fixture's backups have no index, like those of release 0.3.0.
+TEST_F(AttemptTest, PruneKeepsAnUnlistedBackupWithoutAnyRecord) {
+  store_.is_unlisted = [&](const std::string& key) { return key == get_manifest_key(2); };
+  assign_prune(proto::JobAssignment::SELECT);
+  run_attempt();
+  store_.is_unlisted = nullptr;
+  run_expected_failure([&] { EXPECT_TRUE(repository::restore_image(store_, {lineage_, 2})); });
+}
+
+TEST_F(AttemptTest, ListingNoticesAnUnlistedLineageWithoutAnyRecord) {
+  store_.is_unlisted = [](const std::string& key) { return key.starts_with("lineages/"); };
+  const proto::JobResult result = list_shard();
+  run_expected_failure([&] { EXPECT_NE(result.error(), ""); });
+}
+
 TEST_F(AttemptTest, IndexKeepsMoreBackupsThanTheCatalogAndStopsAnOlderJob) {
   for (uint64_t number = 100; number < 1200; ++number) {
     store_.objects[get_manifest_key(number)] = "manifest";
@@ -531,7 +573,7 @@ TEST_F(AttemptTest, KeepCountRetainsAWholeCutBehindACommitWithoutItsReusedMember
     for (const repository::JobId& member : commit.members) {
       auto request = repository::make_request(member, 0, 2);
       request.header.snapshot.epoch = member.number;
-      request.header.snapshot.cut_identity = "cut";
+      request.header.snapshot.cut_identity = "cut" + commit.id;
       request.header.snapshot.group_volume_count = 2;
       request.header.group_commit_id = commit.id;
       ASSERT_TRUE(write_image(store_, request, {}, {9, 9}));
@@ -552,6 +594,63 @@ TEST_F(AttemptTest, KeepCountRetainsAWholeCutBehindACommitWithoutItsReusedMember
   ASSERT_TRUE(mark_damaged_backups(store_, peer, {4}));
   EXPECT_THAT(run_attempt().prune_selection().lineages().at(lineage_).numbers(),
               ElementsAre(1, 2, 3, 4, 5));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsTheCommittedCopyOfARepeatedBackup) {
+  write_cut(4);
+  write_member({lineage_, 5}, 4, "");
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsACutWhoseOtherMemberHasOnlyALaterCopy) {
+  write_cut(4);
+  write_member({peer_, 5}, 4, "");
+  write_cut(6);
+  ASSERT_TRUE(repository::prune_lineage(store_, {peer_, 7}, {4, 6}, 0));
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsAnUncommittedCopyThatCompletesACut) {
+  write_cut(4);
+  write_member({lineage_, 5}, 4, "");
+  write_cut(6);
+  ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 7}, {4}, 0));
+  ASSERT_TRUE(repository::prune_lineage(store_, {peer_, 7}, {6}, 0));
+  write_member({lineage_, 8}, 8, "");
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsACommitBehindACutOfSeparateBackups) {
+  write_cut(4);
+  write_member({lineage_, 5}, 5, "");
+  write_member({peer_, 5}, 5, "");
+  write_member({lineage_, 6}, 6, "");
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsACutBehindAMemberThatHasInheritedDamage) {
+  write_cut(4);
+  write_cut(5, 4);
+  write_cut(6, 5);
+  ASSERT_TRUE(mark_damaged_backups(store_, peer_, {5}));
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3, 5));
+}
+
+TEST_F(AttemptTest, DamagedCopyOfASnapshotHidesNoIntactOne) {
+  assignment_.set_cluster_id(1);
+  auto request = repository::make_request({lineage_, 4}, 0, 2);
+  request.header.snapshot.name = "s3";
+  request.header.snapshot.identity = "3";
+  ASSERT_TRUE(write_image(store_, request, {}, {9, 3}));
+  const auto get_pack_key = [&](uint64_t number) {
+    return format_object_key({{lineage_, number}, repository::ObjectKind::kPack});
+  };
+  store_.objects.at(get_pack_key(4)).front() ^= 1;
+  const proto::JobResult result = verify_volume();
+  EXPECT_THAT(result.damaged_backup_ids(), ElementsAre(lineage_ + "/4"));
+  EXPECT_EQ(result.totals().backup_count(), 3);
+  EXPECT_EQ(list_shard().page().backups().at(2).id(), lineage_ + "/3");
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/4"));
 }
 
 TEST_F(AttemptTest, DamageOutlastsTheCatalogUntilItsBackupIsPruned) {
@@ -590,7 +689,8 @@ TEST_F(AttemptTest, FullBucketLosesOnlyTheUnusedPacksBeforeItsTombstone) {
 
 TEST_F(AttemptTest, ScheduleUnderALockPrunesOnceItsOldestLockHasLongEnded) {
   constexpr uint64_t kLockEnd = 5000;
-  std::erase_if(store_.objects, [](const auto& item) { return item.first.starts_with("lineages"); });
+  std::erase_if(store_.objects,
+                [](const auto& item) { return item.first.starts_with("lineages"); });
   for (const uint32_t number : {1, 2, 3}) {
     repository::Manifest manifest{repository::make_request({lineage_, number}, 0, 2).header, {{}}};
     manifest.header.snapshot.schedule = number == 1 ? "" : "frequent";
@@ -635,7 +735,8 @@ TEST_F(AttemptTest, InitializationNoticesAnEmptyingThatANewVolumeHasFollowed) {
   const std::string peer = make_lineage_name("log", 1, 2);
   (*assignment_.mutable_lineages())[peer].add_backup_job_numbers(5);
   ASSERT_TRUE(index_lineage(store_, lineage_));
-  std::erase_if(store_.objects, [](const auto& item) { return item.first.starts_with("lineages"); });
+  std::erase_if(store_.objects,
+                [](const auto& item) { return item.first.starts_with("lineages"); });
   ASSERT_TRUE(write_image(store_, repository::make_request({peer, 5}, 0, 2), {}, {9, 5}));
   EXPECT_FALSE(run_attempt().has_created_marker());  // Only one volume has lost its backups.
   std::erase_if(store_.objects, [](const auto& item) { return item.first.starts_with("index"); });
