@@ -12,6 +12,6 @@ delay then rose from 20 to 556 ms, and those six doublings applied to the new va
 **Test.** `ReadTest.RisingHedgeDelayPostponesNoRetryFarBeyondTheAgeOfTheRead`. The scenario test is unchanged, and its slowest read in 64 seeds takes 3.3 s.
 
 **What remains.** Two of the 64 seeds now fail by a write, of 4.1 and 4.6 s. The slowest write exceeds 3 s in 9 seeds, against 10 before, so the fix does not seem to be
-the cause. In both, the gateway finds no reachable member for up to 2 s, and the backlog then takes 8 s to drain. Why it drains that slowly was not traced.
+the cause. In both, the gateway finds no reachable member for up to 2 s, and the backlog then takes 8 s to drain. Why it drains that slowly was not traced. `DelayedGatewayTest.StartOfTheDelayCausesNoBacklog` is its expected failure.
 
 **Cost.** While the hedge delay rises, a refused read is repeated sooner. Its delays still double.

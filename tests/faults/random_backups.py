@@ -35,6 +35,7 @@ from support.s3 import S3Server
 
 ATOMIC_WRITE_BLOCKS = 16
 FAULT_SECONDS = 2
+MAX_OFFSET_SECONDS = 7200
 PRUNE_LISTING_COUNT = 4
 STANDBY_OPTIONS = (*GROUP, *OFFSITE, "--max-lag", "2s")
 STEP_WEIGHTS = {
@@ -44,10 +45,8 @@ STEP_WEIGHTS = {
 
 
 class RandomBackupRun:
-    def __init__(self, stack: contextlib.ExitStack, seed: int,
-                 permits_known_issues: bool = False) -> None:
+    def __init__(self, stack: contextlib.ExitStack, seed: int) -> None:
         self.seed = seed
-        self.permits_known_issues = permits_known_issues
         self.random = random.Random(seed)
         self.start_time = time.monotonic()
         S3Server(stack, "minio", Path(stack.enter_context(tempfile.TemporaryDirectory())))
@@ -260,9 +259,7 @@ class RandomBackupRun:
         """A manager returns with another clock offset."""
         site = self.random.choice([self.group.site, *self.sites])
         names = self.random.choice((["manager-0"], ["worker-0"], ["manager-0", "worker-0"]))
-        # After an hour, a prune trusts three listings that agree.
-        max_offset_seconds = 7200 if self.permits_known_issues else 900
-        offset_seconds = self.random.randint(-max_offset_seconds, max_offset_seconds)
+        offset_seconds = self.random.randint(-MAX_OFFSET_SECONDS, MAX_OFFSET_SECONDS)
         self.log_event(f"  {site.name}: {names} {offset_seconds=}")
         site.cluster.kill_processes(*names)
         site.cluster.environments["manager-0"] = make_clock_environment(offset_seconds)
@@ -294,10 +291,6 @@ class RandomBackupRun:
         site.retry_command("repository", "resume-pruning", OFFSITE[1])
         if site is not self.group.site:
             site.run_command("standby", "resume", *GROUP)
-        for volume_set in self.volume_sets:
-            # A known issue needs listings that hide the lost catalog's job numbers from a backup.
-            if volume_set.site is site and not self.permits_known_issues:
-                self.back_up_without_faults(volume_set, self.create_snapshot(volume_set))
         self.counts["catalog_restores"] += 1
 
     def demote_group(self) -> dict[str, Snapshot]:
@@ -439,8 +432,6 @@ def parse_options(arguments: Sequence[object]) -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=1)
     parser.add_argument("--steps", type=int, default=60, help="for each seed")
-    parser.add_argument("--known-issues", action="store_true",
-                        help="also permit the triggers of the known issues of prunes")
     return parser.parse_args(list(map(str, arguments)))
 
 
@@ -449,7 +440,7 @@ def run_seeds(options: argparse.Namespace) -> bool:
     for seed in range(options.seed, options.seed + options.seed_count):
         with contextlib.ExitStack() as stack:
             try:
-                RandomBackupRun(stack, seed, options.known_issues).run_and_check(
+                RandomBackupRun(stack, seed).run_and_check(
                     random.Random(seed).choices(
                         list(STEP_WEIGHTS), list(STEP_WEIGHTS.values()), k=options.steps))
                 print(f"PASS: {seed=}", flush=True)

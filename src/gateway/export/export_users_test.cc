@@ -101,6 +101,14 @@ TEST_F(TcpUserTest, WriterReplacesOnlyAUserThatHasClosedItsConnection) {
   EXPECT_EQ(count_users_after_write(), 0);
 }
 
+// The gateway gets the same input from a reconnection, so a fix needs an identity of the client.
+TEST_F(TcpUserTest, ClientThatHasYetToReconnectOutlastsAnotherWriterOfItsHost) {
+  open_ids.clear();
+  advance_time(1s);
+  ASSERT_EQ(users.get_awaited_users().size(), 1);
+  run_expected_failure([&] { EXPECT_EQ(count_users_after_write(), 1); });
+}
+
 TEST_F(TcpUserTest, ExpiredSocketIsNoEvidenceOfAClose) {
   open_ids.clear();
   advance_time(kClosedSocketLifetime);

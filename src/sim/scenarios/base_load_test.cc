@@ -188,6 +188,10 @@ class DelayedGatewayTest : public GrayFixture {
                                        world.get_random("delay").draw_duration(0ms, kMaxDelay));
     world.schedule_event(20ms, lifetime_.bind([this] { vary_delay(); }));
   }
+  void end_delay() {
+    lifetime_.reset();
+    world.get_network().set_host_delay("gateway0", 0ms);
+  }
 
  private:
   Lifetime lifetime_;
@@ -200,6 +204,19 @@ TEST_F(DelayedGatewayTest, BaseLoadHasNoGrowingBacklog) {
   const Latencies latencies = run_load(20s);
   EXPECT_LT(latencies.writes.get_quantile(1) / 1ms, 10 * kMaxDelay / 1ms);
   EXPECT_LT(latencies.reads.get_quantile(1) / 1ms, 10 * kMaxDelay / 1ms);
+}
+
+// About one in four starts shows the issue. Otherwise writes take up to about 3 * kMaxDelay.
+TEST_F(DelayedGatewayTest, StartOfTheDelayCausesNoBacklog) {
+  world.get_network().get_options().latency = {650us, 4ms};
+  Duration max_latency{};
+  for (int count = 0; count < 50 && max_latency < 5 * kMaxDelay; ++count) {
+    run_load(8s);
+    vary_delay();
+    max_latency = run_load(3s).writes.get_quantile(1);
+    end_delay();
+  }
+  run_expected_failure([&] { EXPECT_LT(max_latency / 1ms, 5 * kMaxDelay / 1ms); });
 }
 
 }  // namespace

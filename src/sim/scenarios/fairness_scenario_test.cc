@@ -272,6 +272,17 @@ TEST_P(LargeWriteFairnessTest, ContendedRateFillsTheLinkInEveryWindow) {
   EXPECT_GT(utilization, 0.9);
 }
 
+TEST_P(LargeWriteFairnessTest, DelayOfAnotherGatewayIsBoundedFromTheStart) {
+  ASSERT_NO_FATAL_FAILURE(attach_volumes(0));
+  set_round_trip(500us);
+  world.run_for(6s);  // The base latencies expire.
+  const Duration bound =
+      measure_traffic(kBusyIops, 0s).mean_quiet_latency * 5 / 4 + get_queue_time();
+  start_bulk_requests();
+  const Duration latency = measure_traffic(kBusyIops, 0s).mean_quiet_latency;
+  run_expected_failure([&] { EXPECT_LT(latency, bound); });
+}
+
 TEST_P(LargeWriteFairnessTest, DelayOfAnotherGatewayIsBoundedInEveryWindow) {
   ASSERT_NO_FATAL_FAILURE(attach_volumes(0));
   set_round_trip(500us);

@@ -1,4 +1,5 @@
 #include "sim/scenarios/gray_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -187,6 +188,25 @@ TEST_F(GrayTest, NoGroupIsDegradedOnceASlowNodeHasLostItsLaggingCopies) {
     degraded_group_count += get_status().degraded_group_count();
   }
   EXPECT_EQ(degraded_group_count, 0);
+}
+
+// Under half of the slow periods show the issue, so the nodes have them in turn until one does.
+TEST_F(GrayTest, SlowNodeDegradesNoGroupAfterTheFirstRecovery) {
+  int degradation_count = 0;
+  for (size_t index = 0; index < 32 && degradation_count < 2; ++index) {
+    NodeHost& node = *cluster.get_nodes()[index % cluster.get_nodes().size()];
+    node.set_network_profile({.bits_per_second = 6'000'000});
+    degradation_count = 0;
+    bool is_degraded = false;
+    for (int count = 0; count < 200 && degradation_count < 2; ++count) {
+      run_load(100ms);
+      const bool was_degraded = std::exchange(is_degraded, get_status().degraded_group_count() > 0);
+      degradation_count += is_degraded && !was_degraded ? 1 : 0;
+    }
+    node.set_network_profile({});
+    ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  }
+  run_expected_failure([&] { EXPECT_LT(degradation_count, 2); });
 }
 
 // The pause replaces and reinstates the node's voters, which leaves a retired member in each group.
