@@ -15,3 +15,5 @@ so a copy that returns still repairs the block.
 
 **What remains.** Further ranges are pending after a restart. A replacement still adopts no verdict on a doubtful write (`LostDoubtfulWriteTest`). The dead voter can have a
 [different doubt](bug-different-doubts.md), and can have undone the write since its last answer. Adopting the verdict would delete that copy, so the wait stays.
+
+**A follow-up.** An independent reader (a model) found that the store's account of its metadata omitted these ranges, up to 1 KiB for each member. `ImageAccountTest.CoversLostVersionsAndAFormerDisk` failed before they were added.

@@ -109,7 +109,8 @@ VersionUsage ReplicaState::get_usage() const {
       get_image_bytes(applied_state_.head.description) +
       get_image_bytes(applied_state_.head.fence) + get_history_bytes(applied_state_) +
       get_image_bytes(metadata_.gaps) + get_image_bytes(metadata_.fill.indexes) +
-      get_image_bytes(metadata_.unrepaired_blocks) + metadata_.label.wrapped_key.size();
+      get_image_bytes(metadata_.unrepaired_blocks) + metadata_.label.wrapped_key.size() +
+      sizeof(LostVersionRun) * metadata_.lost_versions.size();
   for (const DoubtfulWrite& write : applied_state_.head.doubtful_writes) {
     record_bytes += get_image_bytes(write.doubt);
   }

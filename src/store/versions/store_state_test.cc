@@ -307,6 +307,22 @@ TEST(ImageAccountTest, CoversAReplicaWithEveryOptionalField) {
   }
 }
 
+// Either field selects the encoding of version 5, also without a description.
+TEST(ImageAccountTest, CoversLostVersionsAndAFormerDisk) {
+  for (const size_t run_count : {0, 1, 64}) {
+    change::DefineReplica replica{kMemberId, 1};
+    GroupHead& head = replica.state.head;
+    head.membership.voters = {{1, 1}, {2, 2}, {3, 3}};
+    head.fence.revert_epoch = 1;
+    head.fence.revert_intent = RevertIntent{};
+    head.fence.handover_grant = 1;
+    replica.metadata.restart = RestartRecord{.is_former_disk = true};
+    replica.metadata.lost_versions.resize(run_count);
+    StoreState state;
+    EXPECT_GE(measure_slack_bytes(state, replica), 0) << "run_count=" << run_count;
+  }
+}
+
 TEST(ImageAccountTest, CoversEachOperation) {
   const std::vector<Operation> operations{
       Barrier{},
