@@ -15,3 +15,14 @@ Saving each admission in the state file instead would delay every connection, an
 
 **Cost and limits.** It needs cluster version 5, because a process of release 0.3.0 would leave no trace. The name stays unclean for an NBD client, and for a guest that has
 not started its disk under one of the processes. A first version kept the file among the vhost-user sockets, and so missed a process that served only NBD.
+
+## After a failed reload
+
+**Found by** a reader (a model) of this fix. The case `failed_reload` of the second test confirmed it.
+
+**Cause.** A successor replaces the file as soon as it has the offer. If it then failed, the file and the regions had different ids, so the next restart made the names unclean.
+
+**Fix.** The predecessor writes its id again once the successor has exited. That is safe only if the successor has served no volume whose region has this id, so the
+predecessor zeroes a region's id before it transfers the connection. It writes nothing after a refusal that precedes the offer, whose cause can be a hung disk.
+
+**Limits.** The names stay unclean if both processes die, or if the reload fails after a transfer. No test covers the zeroing before a transfer.

@@ -115,6 +115,10 @@ Result<> describe_process(LedgerOptions& options) {
 }
 
 // The file need not be durable, because a stamp is otherwise only in a guest's memory.
+void write_process_stamp(const std::filesystem::path& path, uint64_t stamp) {
+  std::ofstream(path) << stamp << '\n';
+}
+
 void replace_process_stamp(const std::filesystem::path& path, GatewayOptions& options) {
   // The removal keeps a later process from trusting that stamp, even if the write fails.
   if (const std::string text = read_file(path).value_or(""); unlink(path.c_str()) == 0) {
@@ -122,7 +126,7 @@ void replace_process_stamp(const std::filesystem::path& path, GatewayOptions& op
   }
   std::random_device device;
   options.process_stamp = std::uniform_int_distribution<uint64_t>(1)(device);
-  std::ofstream(path) << options.process_stamp << '\n';
+  write_process_stamp(path, options.process_stamp);
 }
 
 constexpr uint64_t kMaxNetworkThreadCount = 16;
@@ -283,7 +287,8 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
     return tl::unexpected(resources.error());
   }
   gateway.predecessor_session_id = successor ? successor->get_offer().session_id() : 0;
-  replace_process_stamp(data_directory / "process.stamp", gateway);
+  const std::filesystem::path stamp_path = data_directory / "process.stamp";
+  replace_process_stamp(stamp_path, gateway);
   store_name_cache(data_directory / "addresses.cache");
   const Runtime runtime = (*process)->get_runtime();
   AtomicStateFile state_file(loop, data_directory / "gateway.state");
@@ -345,12 +350,14 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
     offer.set_client_file_path(resources->client_file_path);
     vhost_user.fill_offer(offer, descriptors);
   };
+  // The successor has replaced the file, but has served no guest whose region has this stamp.
+  const auto restore_stamp = [&] { write_process_stamp(stamp_path, gateway.process_stamp); };
   std::optional<reload::SuccessorAcceptor> acceptor;
   const auto accept_successors = [&] {
     if (resources->reload_listener.is_valid()) {
-      acceptor.emplace(
-          loop, data_directory, std::move(resources->reload_listener),
-          reload::SuccessorAcceptor::Handlers{get_participants, fill_offer, announce_main_process});
+      acceptor.emplace(loop, data_directory, std::move(resources->reload_listener),
+                       reload::SuccessorAcceptor::Handlers{get_participants, fill_offer,
+                                                           announce_main_process, restore_stamp});
     }
   };
   const auto finish_takeover = [&](const Result<>& result) {

@@ -94,9 +94,13 @@ void SuccessorAcceptor::accept_successors() {
     handlers.fill_offer = [this](Offer& offer, DescriptorList& descriptors) {
       offer.set_reload_listener_descriptor(descriptors.add_duplicate(*listener_));
       handlers_.fill_offer(offer, descriptors);
+      has_filled_offer_ = true;
     };
     handlers.on_finished = [this] { loop_.stop(); };
     handlers.on_failed = [this](const Error& error) {
+      if (std::exchange(has_filled_offer_, false)) {
+        handlers_.on_offer_failed();
+      }
       spdlog::error("reload: failed, so this gateway continues: {}", error.message);
       cleanup_timer_.start(0s, [this] { predecessor_.reset(); });
     };

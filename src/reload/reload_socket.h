@@ -21,6 +21,8 @@ class SuccessorAcceptor {
     // As in Predecessor.
     std::function<void(Offer&, DescriptorList&)> fill_offer;
     std::function<void(uint32_t successor_process_id)> on_transferred;
+    // A reload has failed after fill_offer. Its successor has exited, or has received no offer.
+    std::function<void()> on_offer_failed;
   };
 
   SuccessorAcceptor(UringEventLoop& loop, std::filesystem::path data_directory,
@@ -36,6 +38,7 @@ class SuccessorAcceptor {
   SharedDescriptor listener_;
   Handlers handlers_;
   std::optional<Predecessor> predecessor_;
+  bool has_filled_offer_ = false;
   DescriptorWatch watch_{loop_, listener_, [this] { accept_successors(); }};
   Timer cleanup_timer_{loop_};
 };

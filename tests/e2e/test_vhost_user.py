@@ -11,7 +11,8 @@ import nbd
 import pytest
 
 from known_issues.expectations import expect_true, fails_always
-from support.cluster import MIB, REPOSITORY, Cluster, assert_failure, run_program, wait_until
+from support.cluster import (MIB, REPOSITORY, Cluster, assert_failure, run_program, run_steadydisk,
+                             wait_until)
 from support.guest import Guest
 from support.guest_image import GuestImage, build_initramfs, find_kernel
 from support.nbd_client import NbdClient
@@ -277,7 +278,8 @@ def test_plain_path_admits_a_guest_that_migrates_back_to_a_restarted_gateway(
     assert "--forget-clients" not in warning
 
 
-@pytest.mark.parametrize("event", ["reload", "earlier_client", "client_between_restarts"])
+@pytest.mark.parametrize(
+    "event", ["reload", "failed_reload", "earlier_client", "client_between_restarts"])
 def test_guest_keeps_its_plain_name_clean_across_restarts_only_as_the_sole_client(
         cluster: Cluster, start_guest: StartGuest, event: str) -> None:
     def restart_gateway() -> None:
@@ -287,10 +289,16 @@ def test_guest_keeps_its_plain_name_clean_across_restarts_only_as_the_sole_clien
     guest = start_guest(cluster.query_json("volume", "show", "disk")["plain_vhost_user_socket"])
     if event == "reload":
         cluster.reload_gateway()
+    elif event == "failed_reload":
+        assert_failure(run_steadydisk(
+            "gateway", "--config", cluster.directory / "config/gateway-0.toml", "--take-over",
+            "--vhost-user-directory", cluster.directory / "other", check=False), "restart")
+        log_path = cluster.directory / "logs/gateway-0.log"
+        wait_until(lambda: "reload: failed" in log_path.read_text(), "the gateway has resumed")
     elif event == "client_between_restarts":
         guest.process.send_signal(signal.SIGSTOP)
         restart_gateway()
-    other_client = NbdClient(cluster, "disk") if event != "reload" else None
+    other_client = NbdClient(cluster, "disk") if "client" in event else None
     restart_gateway()
     guest.process.send_signal(signal.SIGCONT)
     guest.run_command("dd if=/dev/vda of=/dev/null count=1 iflag=direct")

@@ -66,6 +66,7 @@ void Session::await_reconnection() {
 }
 
 void Session::export_connection(VhostUserConnection& state, reload::DescriptorList& descriptors) {
+  end_sole_use_stamp();
   if (get_volume_id() != reload::kNoVolumeId) {
     *state.mutable_lease() = reload::export_lease(*export_);
     if (on_clean_end_ && is_plain_name(state.lease().export_name())) {
