@@ -14,4 +14,16 @@
 | `memfd_secret`, or a locked memfd | It needs a process that holds it, which a container's restart ends too. |
 | One key in the kernel's user keyring, and a file of the keys that it wraps | It would work within one user namespace, if the seccomp profile allows `add_key`. But a reload from or to release 0.3.0 needs the shared memory too, so a gateway would have two key caches. Each removal of a key would also have to replace the wrapping key. |
 
+**Attempt.** A prototype outside the gateway added one key to the user keyring, and other processes of that user looked it up.
+
+| Reader | Result |
+| --- | --- |
+| In a new IPC namespace | It reads the key. |
+| In new IPC, mount, PID and network namespaces, like an unrelated container | It reads the key too. |
+| In a new user namespace | It gets `ENOKEY`. |
+
+So volume keys must not be in the keyring themselves: other containers of that user could read them, which the IPC namespace prevents today. The default quota of a user
+other than root is also only 200 keys. That leaves the wrapping key, which would still fail in a new user namespace, and under Docker's default seccomp profile, which refuses `add_key`.
+It was not built. It would put wrapped keys on the gateway's disk, and needs a crash-safe replacement of the wrapping key, to end a stall that any manager ends.
+
 **Test.** `test_gateway_restarts_in_a_new_ipc_namespace_without_a_manager`, an expected failure.

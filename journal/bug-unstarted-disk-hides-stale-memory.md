@@ -27,4 +27,19 @@ those disks has started, or is known to be unused:
 
 **Cost and limits.** A disk that cannot start now stalls the migrated guest's other disks until it is detached. A guest with an unused disk waits
 5 s if the destination's gateway has restarted before it resumes. A disk on another gateway is still unknown until it starts, and
-`GuestWaitsForADiskOnAnotherGateway` is an expected failure. Two gateways share only the guest's memory files, which QEMU passes only at a start.
+`GuestWaitsForADiskOnAnotherGateway` is an expected failure.
+
+## A disk on another gateway (open)
+
+**No rule within one destination gateway can fix it.** Take a guest with disk A on that gateway, and a guest that also has the unstarted disk B on another.
+A's ring has no flag in either, and A's messages are the same, since vhost-user lists no other devices. QEMU passes the memory files only at a start, so B's gateway
+has locked nothing in them. The first guest must be served, and the second must not. No timeout separates them, because B's gateway can stay down for any time.
+
+So a fix needs another source of B's existence, which outlives B's gateway.
+
+| Source | Result |
+| --- | --- |
+| At `GET_CONFIG`, each gateway locks a byte of QEMU's `/proc/PID/stat` | Tried as a prototype of the locking alone. A second process saw the lock. It saw none through its own mount of `/proc`, as in a container, and none after the holder's death. That death is a main reason why B does not start. |
+| A file for each QEMU in a directory of the host | Not built. Gateways have no common directory, and can differ in user and in PID namespace. It needs a setting, and so fixes no default. |
+| The manager relays each attachment's owner | Not built. It is the remaining candidate. The reply to `GET_CONFIG` would wait for a manager, and so would every migrated guest's first request, also with one gateway. |
+| The source marks A's ring | Rejected above. |
