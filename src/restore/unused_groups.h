@@ -13,8 +13,8 @@ namespace steadydisk {
 class UnusedGroups {
  public:
   // `volumes` must not have been merged yet.
-  UnusedGroups(const CatalogContents& catalog,
-               const std::map<uint64_t, VolumeRecords>& volumes, bool is_continuation);
+  UnusedGroups(const CatalogContents& catalog, const std::map<uint64_t, VolumeRecords>& volumes,
+               bool is_continuation);
 
   // Sets may_have_replaced_groups in the merged `volumes` with such a group. True if there is any.
   bool mark_volumes(std::map<uint64_t, VolumeRecords>& volumes,
