@@ -9,9 +9,9 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
-#include <fstream>
 #include <random>
 #include <sstream>
+#include <tuple>
 
 #include "daemon/file_audit_log.h"
 #include "daemon/heap_reserve.h"
@@ -114,9 +114,9 @@ Result<> describe_process(LedgerOptions& options) {
   });
 }
 
-// The file need not be durable, because a stamp is otherwise only in a guest's memory.
+// Without the file, the next process only trusts no stamp.
 void write_process_stamp(const std::filesystem::path& path, uint64_t stamp) {
-  std::ofstream(path) << stamp << '\n';
+  std::ignore = replace_file(path, fmt::format("{}\n", stamp));
 }
 
 void replace_process_stamp(const std::filesystem::path& path, GatewayOptions& options) {

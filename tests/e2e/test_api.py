@@ -382,9 +382,14 @@ def test_repetition_succeeds_after_a_change_that_did_not_undo_it(
         ("LabelVolume", dict(request_id="tier", name="db", labels={"tier": "gold"})),
     ]
 
+    def send_request(method: str, fields: dict[str, object]) -> str:
+        wait_until(lambda: cluster.query_json("volume", "list")[0]["state"] != "reverting",
+                   "the revert has ended")
+        return api.get_code(method, expected_revision=api.read_revision("db"), **fields)
+
     def list_refused_ids() -> list[str]:
-        return [fields["request_id"] for method, fields in requests if api.get_code(
-            method, expected_revision=api.read_revision("db"), **fields) != "OK"]
+        return [fields["request_id"] for method, fields in requests
+                if send_request(method, fields) != "OK"]
     assert list_refused_ids() == []
     assert list_refused_ids() == []
     cluster.run_command("volume", "limit", "db", "--iops", 200)
