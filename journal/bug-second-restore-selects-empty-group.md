@@ -16,13 +16,15 @@ member of that has answered or the grant is above the record's. One member suffi
 **A silent replacement.** If no member of the replacement answers, nothing shows that it exists, and the volume attached empty
 (`SilentReplacementPreventsAnEmptyVolume`). Two nodes hold each write. So while two are silent, a merge now marks each volume with a group that has not served as
 incomplete (`may_have_replaced_groups`). That refuses an attach, and also withholds the snapshot update, which would make the abandoned group count as served.
-The leader merges again once fewer than two are silent. A later merge exempts the groups that this catalog has placed or confirmed (`RestoreUnusedVolumeTest`).
+The leader clears the mark once fewer than two are silent. A later merge exempts the groups that this catalog has placed or confirmed (`RestoreUnusedVolumeTest`).
 
 The first attempt set the mark inside `merge_volume`. Two existing tests showed that it then also suppressed the fence of a silent owner, and the removal of a failed
 clone. It is now set after those steps. The second counted every silent node id. Seeds 520000157 and 520000258 with `--feature catalog_restores` then kept a volume blocked
 with all nodes up, since each disk that was replaced after the backup leaves an id without a store. So the catalog must know the store of one silent node.
+The third cleared the mark by another merge. An independent tester (a model) showed that `node remove --force` then paused every standby and prune again
+(`AttachWaitsUntilOneNodeIsRemoved`).
 
-**Cost.** After a restore that two nodes miss, every unused volume waits for one of them, and so do its consistency group's snapshots. One more merge follows.
+**Cost.** After a restore that two nodes miss, every unused volume waits for one of them, and so do its consistency group's snapshots.
 
 **Limits.** Nothing is marked if every silent node joined after the backup (`SilentReplacementOnNewNodesPreventsAnEmptyVolume`, an expected failure): no inventory
 tells such a node from a replaced disk. A restore without `catalog restore` runs no merge if every process with newer state is down (`SilentReplacementPreventsAnEmptyVolumeWithoutAMerge`, an expected failure).

@@ -177,6 +177,7 @@ void Leader::handle_node_heartbeat(ConnectionId id, const proto::NodeHeartbeat& 
     } else if (heartbeat.is_full_report() && heartbeat.failure().empty()) {
       state_.record_complete_report(node->record.id());
     }
+    state_.confirm_unused_groups();
   }
 }
 

@@ -87,8 +87,7 @@ class CatalogMerge {
              inventory_.gateways.contains(name);
     };
     return !cluster.is_from_backup() &&
-           (cluster.has_unconfirmed_groups() ||
-            std::ranges::any_of(catalog_.nodes, is_node_awaited) ||
+           (std::ranges::any_of(catalog_.nodes, is_node_awaited) ||
             std::ranges::any_of(cluster.silent_gateway_names(), is_gateway_awaited));
   }
 

@@ -39,7 +39,9 @@ bool UnusedGroups::mark_volumes(std::map<uint64_t, VolumeRecords>& volumes,
       return group.first < records.get_ready_group_count() && !group.second.has_served &&
              !confirmed_group_ids_.contains(records.groups[group.first].id());
     };
-    if (std::ranges::any_of(evidence.at(id).groups, may_be_replaced)) {
+    // Another merge follows for a volume that is incomplete already.
+    if (!records.volume.has_incomplete_merge() &&
+        std::ranges::any_of(evidence.at(id).groups, may_be_replaced)) {
       proto::VolumeRecord::IncompleteMerge& merge = *records.volume.mutable_incomplete_merge();
       merge.set_snapshot_epoch(recorded_epochs_.at(id));
       merge.set_may_have_replaced_groups(true);

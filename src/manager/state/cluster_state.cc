@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/prefetch.h"
+#include "catalog/silent_nodes.h"
 #include "group/layout.h"
 #include "group/replica_cost.h"
 #include "manager/state/assignment_size.h"
@@ -157,6 +158,28 @@ void ClusterState::record_complete_report(NodeId node_id) {
   }
   std::erase_if(ids, [&](uint64_t id) { return was_id_issued(id); });
   adopt_id_runs(cluster_, std::move(ids));
+  writer_.put_record(cluster_);
+}
+
+// A node whose report has shown a replacement remains silent until the merge that it has started.
+void ClusterState::confirm_unused_groups() {
+  if (!cluster_.has_unconfirmed_groups() || cluster_.is_restoring() ||
+      may_silent_nodes_hide_group(
+          cluster_, [&](NodeId id) -> const proto::NodeRecord& { return get_node(id).record; })) {
+    return;
+  }
+  for (const auto& entry : get_volumes()) {
+    if (VolumeState& volume = *entry.second;
+        volume.record.incomplete_merge().may_have_replaced_groups()) {
+      volume.record.clear_incomplete_merge();
+      if (volume.record.is_snapshot_update_pending()) {
+        request_snapshot_update(volume);
+      } else {
+        save_volume(volume);
+      }
+    }
+  }
+  cluster_.clear_has_unconfirmed_groups();
   writer_.put_record(cluster_);
 }
 

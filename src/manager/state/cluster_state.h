@@ -54,6 +54,8 @@ class ClusterState {
   void request_restore();
   // Call after a node's full report that needs no merge. See ClusterRecord.silent_node_ids.
   void record_complete_report(NodeId node_id);
+  // Clears may_have_replaced_groups once the silent nodes can no longer hide a replacement.
+  void confirm_unused_groups();
   // Call once the gateway has applied an assignment. See ClusterRecord.silent_gateway_names.
   void record_current_gateway(const std::string& name);
   // These keep a resent creation from undoing a user's deletion. See ClusterRecord.

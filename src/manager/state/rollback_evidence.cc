@@ -6,7 +6,6 @@
 #include "catalog/catalog_mark.h"
 #include "catalog/limit_order.h"
 #include "catalog/revert_intent.h"
-#include "catalog/silent_nodes.h"
 #include "group/layout.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
@@ -265,13 +264,6 @@ std::optional<std::string> find_mergeable_volume(const ClusterState& state, Node
     if (digest != 0 && digest != node.record.unknown_member_digest()) {
       return fmt::format("node '{}' holds unknown replicas", node.record.name());
     }
-  }
-  if (const proto::ClusterRecord& cluster = state.get_cluster_record();
-      cluster.has_unconfirmed_groups() &&
-      !may_silent_nodes_hide_group(cluster, [&](NodeId id) -> const proto::NodeRecord& {
-        return state.get_node(id).record;
-      })) {
-    return "the nodes that missed the last merge have returned, or are gone";
   }
   for (const proto::ReplicaReport& report : heartbeat.replicas()) {
     const GroupEntry* group = state.find_group(report.group_id());

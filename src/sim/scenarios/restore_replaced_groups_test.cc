@@ -131,6 +131,12 @@ class RestoreUnusedVolumeTest : public RestoreEvidenceFixture {
     wait_for_merge();
   }
 
+  proto::ClusterRecord read_cluster_record() {
+    proto::ClusterRecord record;
+    EXPECT_TRUE(record.ParseFromString(cluster.get_etcd().get_items().at(make_key(record)).value));
+    return record;
+  }
+
   std::vector<NodeHost*> silent_nodes;
 };
 
@@ -145,18 +151,20 @@ TEST_F(RestoreUnusedVolumeTest, AttachWaitsUntilOneNodeReturns) {
 
 TEST_F(RestoreUnusedVolumeTest, AttachWaitsUntilOneNodeIsRemoved) {
   EXPECT_FALSE(attach_volume("w"));
+  const uint64_t merge_id = read_cluster_record().next_id_after_merge();
   ASSERT_TRUE(run_request("change_nodes {{ names: '{}' action: REMOVE force: true }}",
                           silent_nodes[0]->get_name()));
   wait_for_merge();
   EXPECT_TRUE(attach_volume("w"));
   expect_stable_leader();
+  // Another merge would pause standbys and pruning again.
+  EXPECT_EQ(read_cluster_record().next_id_after_merge(), merge_id);
 }
 
 TEST_F(RestoreUnusedVolumeTest, LaterMergesBlockOnlyTheVolumeFromTheBackup) {
   ASSERT_TRUE(execute_request("create_volumes { names: 'x' size_bytes: 4194304 }"));
   for (int count = 0; count < 2; ++count) {
-    proto::ClusterRecord record;
-    ASSERT_TRUE(record.ParseFromString(cluster.get_etcd().get_items().at(make_key(record)).value));
+    proto::ClusterRecord record = read_cluster_record();
     record.set_is_restoring(true);
     put_record(record);
     take_backup();
