@@ -11,6 +11,8 @@ name had a lower id. A standby [takes the highest id](bug-standby-selected-wrong
 the node reaches later. From version 5 on, the node saves the id after its identity's fields, where a store without it still decodes. It saves only when the id enters
 another block of 2^20, since a manager skips 2^32 more.
 
+An independent tester (a model) found that the API then refused a fresh revision, whose predecessor was an unknown id. The leader now allocates one id after its skip.
+
 **Rejected.** A floor from the wall clock cannot exceed the random skips: below 2^53, it gains 2^40 only in six days. A fixed margin fails at the second restore of one
 backup. A manifest has no time but its snapshot's, which a `backup restore` preserves.
 

@@ -78,7 +78,7 @@ void ClusterState::skip_ids_through(uint64_t id) {
   if (id >= cluster_.next_id()) {
     has_skipped_ids_ = true;
     skip_unknown_ids(cluster_, id, writer_.get_session_id());
-    writer_.put_record(cluster_);
+    allocate_id();  // next_id is a valid revision only if an issued id precedes it.
   }
 }
 

@@ -1,4 +1,5 @@
 // A standby takes the backups with the highest volume id for those of a name's newest volume.
+#include "catalog/id_ranges.h"
 #include "sim/scenarios/restore_evidence_fixture.h"
 #include "simio/expected_failure.h"
 
@@ -48,6 +49,10 @@ TEST_F(RestoreIdOrderTest, NewVolumeHasAHigherIdAfterARestartOfAllNodes) {
 TEST_F(RestoreIdOrderTest, NewVolumeHasAHigherIdWithoutARestoreMarker) {
   set_backup(unmarked_backup);
   restore_backup();
+  // Replies carry next_id as their revision, which stays valid only if an issued id precedes it.
+  proto::ClusterRecord record;
+  ASSERT_TRUE(record.ParseFromString(cluster.get_etcd().get_items().at(make_key(record)).value));
+  EXPECT_TRUE(was_id_issued(record, record.next_id() - 1));
   EXPECT_GT(create_volume_and_get_id(), deleted_id);
 }
 
