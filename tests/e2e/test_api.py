@@ -382,9 +382,16 @@ def test_repetition_succeeds_after_a_change_that_did_not_undo_it(
         ("LabelVolume", dict(request_id="tier", name="db", labels={"tier": "gold"})),
     ]
 
+    def send_request(method: str, **fields: object) -> str:
+        code = api.get_code(method, expected_revision=api.read_revision("db"), **fields)
+        # RevertSnapshot returns at the revert's start, and a reverting volume cannot join a group.
+        wait_until(lambda: cluster.query_json("volume", "show", "db")["state"] != "reverting",
+                   "the revert has ended")
+        return code
+
     def list_refused_ids() -> list[str]:
-        return [fields["request_id"] for method, fields in requests if api.get_code(
-            method, expected_revision=api.read_revision("db"), **fields) != "OK"]
+        return [fields["request_id"] for method, fields in requests
+                if send_request(method, **fields) != "OK"]
     assert list_refused_ids() == []
     assert list_refused_ids() == []
     cluster.run_command("volume", "limit", "db", "--iops", 200)
