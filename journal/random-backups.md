@@ -14,3 +14,5 @@ state of each volume, and an interval of a logical clock for each backup and pru
 - A failed command first only ended a seed's steps, so a cluster that refused everything would have passed. It now fails the seed.
 
 **Limits.** The repository is a bucket without locks, the volumes have 512 KiB and no encryption, and no node fails. A catalog restore never crosses a promotion.
+
+**Result.** 35 seeds of 40 steps passed on development commits of 0.4.0, with 1,264 restores, 121 promotions and 60 catalog restores. They found no bug.
