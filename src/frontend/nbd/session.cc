@@ -260,9 +260,7 @@ void Session::finish_event() {
                                (is_closed_ || connection_->get_queued_bytes() == 0);
   if (is_disconnected && is_remote() && !is_closed_) {
     start_lingering();
-  } else if (is_disconnected && !is_closed_ && await_saved_end()) {
-    update_pause();
-  } else if (state_ == State::kFailed || is_disconnected) {
+  } else if (state_ == State::kFailed || (is_disconnected && (is_closed_ || !await_saved_end()))) {
     std::exchange(on_finished_, nullptr)();
   } else {
     update_pause();
