@@ -23,9 +23,10 @@ Value get_option_value(const std::string& option_name, Result<Value> parsed) {
 // `variable` is a uint64_t, or an optional one.
 template <typename Variable>
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, Variable& variable,
-                             const std::string& description) {
-  const auto assign_value = [name, &variable](const std::string& text) {
-    const uint64_t size_bytes = get_option_value(name, parse_size(text));
+                             const std::string& description,
+                             decltype(&parse_size) parse_text = parse_size) {
+  const auto assign_value = [name, &variable, parse_text](const std::string& text) {
+    const uint64_t size_bytes = get_option_value(name, parse_text(text));
     // Other storage tools read a bare number as MiB or GiB.
     if (text == fmt::to_string(size_bytes) && size_bytes > 0 && size_bytes < (1 << 20)) {
       fmt::print(stderr, "note: {} {} has no unit, so it means {}\n", name, text,

@@ -290,7 +290,8 @@ void add_volume_commands(CLI::App& group, CommandContext& context) {
       ->transform(make_count_transformer())
       ->type_name("COUNT");
   add_size_option(limit, "--bandwidth", arguments->bandwidth,
-                  "Bytes read and written per second, such as 200MiB, or 0 for no limit");
+                  "Bytes read and written per second, such as 200MiB, or 0 for no limit",
+                  parse_byte_rate);
   create.add_flag("--if-not-exists", arguments->if_not_exists,
                   "Accept an existing volume with this size and consistency group");
   remove.add_flag("--force", arguments->is_forced,

@@ -3,6 +3,7 @@
 #include <absl/numeric/int128.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <absl/time/time.h>
 
 #include <array>
@@ -155,6 +156,17 @@ Result<uint64_t> parse_size(std::string_view text) {
                       "invalid size \"{}\": not a whole number of bytes", text);
   }
   return static_cast<uint64_t>(value);
+}
+
+Result<uint64_t> parse_byte_rate(std::string_view text) {
+  const absl::string_view size =
+      absl::StripSuffix(absl::StripAsciiWhitespace({text.data(), text.size()}), "/s");
+  if (size.size() >= 2 && size.back() == 'b' && absl::ascii_isupper(size[size.size() - 2])) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid rate \"{}\": expected bytes per second, such as 200MiB/s, not bits",
+                      text);
+  }
+  return parse_size({size.data(), size.size()});
 }
 
 std::string format_size(uint64_t size_bytes) {

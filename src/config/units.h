@@ -19,6 +19,9 @@ Result<uint64_t> parse_count(std::string_view text);
 // is rounded up to a multiple of 4 KiB.
 Result<uint64_t> parse_size(std::string_view text);
 
+// Parses a size with an optional "/s". Refuses a unit such as "Gb", which in a rate means bits.
+Result<uint64_t> parse_byte_rate(std::string_view text);
+
 // Rounds for display: "512 B", "2 GiB", "1.5 TiB".
 std::string format_size(uint64_t size_bytes);
 

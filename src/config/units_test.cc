@@ -17,6 +17,15 @@ TEST(ParseSizeTest, EveryUnitIsBinary) {
   EXPECT_EQ(parse_size("9223372036854775807").value_or(0), INT64_MAX);
 }
 
+TEST(ParseByteRateTest, AcceptsASuffixAndRefusesBits) {
+  for (const char* text : {"200MiB", "200MB/s", " 200 MiB/s ", "200mb"}) {
+    EXPECT_EQ(parse_byte_rate(text).value_or(0), 200 << 20) << text;
+  }
+  for (const char* text : {"1Gb", "1Gb/s", "1Gbit/s", "100Mbps", "/s", ""}) {
+    EXPECT_FALSE(parse_byte_rate(text)) << text;
+  }
+}
+
 TEST(ParseSizeTest, InexactFractionIsRoundedUpToABlock) {
   EXPECT_EQ(parse_size("3.84TB").value_or(0), uint64_t{1'030'792'152} * 4096);
   EXPECT_EQ(parse_size("0.1M").value_or(0), 26 * 4096);
