@@ -26,3 +26,6 @@ not started its disk under one of the processes. A first version kept the file a
 predecessor zeroes a region's id before it transfers the connection. It writes nothing after a refusal that precedes the offer, whose cause can be a hung disk.
 
 **Limits.** The names stay unclean if both processes die, or if the reload fails after a transfer. No test covers the zeroing before a transfer.
+
+The file was at first readable by all, which a test of permissions found. The next version replaced it durably, and an independent tester (a model) showed that a failed reload
+then stalled writes for 0.9 s on a slow system disk. It is now private and not synchronized. Only that tester's timed script shows the stall, so no test here does.

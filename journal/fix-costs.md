@@ -43,3 +43,16 @@ A third series, on a noisier machine, compared e90c8187 with dcdfb131, which has
 | Rebuild / idle, write p99 | 1.51, 1.54, 1.14 | 1.68, 0.98, 1.30 |
 | Late writes per million, storm | 1.1, 2.2, 0 | 4.4, 0, 0 |
 | Rebuild, MB/s per survivor | 21.9, 24.4, 37.0 | 21.9, 36.4, 29.5 |
+
+A fourth series compared e90c8187 with c22547fb. The first pair ran while the machine was noisy, with over 1,000 late writes per million in the idle phase. Every run kept P5 and all data.
+
+| | e90c8187 | c22547fb |
+| --- | --- | --- |
+| Idle write p99, ms | 2.65, 1.25, 1.05 | 3.52, 1.34, 1.28 |
+| Storm / idle, write p99 | 1.23, 1.15, 1.12 | **1.84**, 1.16, 1.01 |
+| Rebuild / idle, write p99 | 1.13, 1.32, 1.29 | 1.49, 1.44, 1.19 |
+| Rebuild write p99, ms | 2.99, 1.65, 1.35 | 5.24, 1.93, 1.52 |
+| Late writes per million, storm | 2,588, 0, 1.1 | **6,358**, 0, 2.2 |
+| Rebuild, MB/s per survivor | 25.9, 34.1, 39.6 | 31.5, 32.5, 35.2 |
+
+The new commit's idle and rebuild p99 are higher in each pair: by 7 to 22% in the two quiet ones.

@@ -2,10 +2,12 @@
 
 #include <absl/numeric/int128.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <absl/time/time.h>
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <limits>
@@ -161,7 +163,8 @@ Result<uint64_t> parse_size(std::string_view text) {
 Result<uint64_t> parse_byte_rate(std::string_view text) {
   const absl::string_view size =
       absl::StripSuffix(absl::StripAsciiWhitespace({text.data(), text.size()}), "/s");
-  if (size.size() >= 2 && size.back() == 'b' && absl::ascii_isupper(size[size.size() - 2])) {
+  if (absl::EndsWith(absl::StripAsciiWhitespace(size), "b") &&
+      std::ranges::any_of(size, absl::ascii_isupper)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid rate \"{}\": expected bytes per second, such as 200MiB/s, not bits",
                       text);

@@ -21,7 +21,7 @@ TEST(ParseByteRateTest, AcceptsASuffixAndRefusesBits) {
   for (const char* text : {"200MiB", "200MB/s", " 200 MiB/s ", "200mb"}) {
     EXPECT_EQ(parse_byte_rate(text).value_or(0), 200 << 20) << text;
   }
-  for (const char* text : {"1Gb", "1Gb/s", "1Gbit/s", "100Mbps", "/s", ""}) {
+  for (const char* text : {"1Gb", "1Gb/s", "1Gb /s", "100Mib", "1Gbit/s", "100Mbps", "/s", ""}) {
     EXPECT_FALSE(parse_byte_rate(text)) << text;
   }
 }

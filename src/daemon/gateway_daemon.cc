@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
@@ -114,9 +115,12 @@ Result<> describe_process(LedgerOptions& options) {
   });
 }
 
-// Without the file, the next process only trusts no stamp.
+// No fsync: this runs on the event loop, and a stamp is otherwise only in a guest's memory.
 void write_process_stamp(const std::filesystem::path& path, uint64_t stamp) {
-  std::ignore = replace_file(path, fmt::format("{}\n", stamp));
+  const FileDescriptor file(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, kPrivateFileMode));
+  const std::string text = fmt::format("{}\n", stamp);
+  std::ignore = write_bytes(file, path, std::as_bytes(std::span(text)));
 }
 
 void replace_process_stamp(const std::filesystem::path& path, GatewayOptions& options) {
