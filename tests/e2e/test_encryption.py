@@ -193,8 +193,14 @@ def test_wrong_key_files_lose_nothing(make_cluster: ClusterFactory, tmp_path: Pa
     key_copy.rename(keys)
     for name in ("etcd-0", "manager-0", "node-0", "node-1", "node-2", "gateway-0"):
         cluster.start_process(name)
-    assert_failure(run("cluster", "reload", cluster.directory, "gateway-0", check=False),
-                   "not ready")
+
+    def try_reload() -> bool:
+        """Returns False if the new gateway has not passed its identity check yet."""
+        result = run("cluster", "reload", cluster.directory, "gateway-0", check=False)
+        has_started = "not ready" in result.stderr
+        assert_failure(result, "not ready" if has_started else "identity check")
+        return has_started
+    wait_until(try_reload, "a reload has failed for lack of the key")
     wait_until(lambda: "key of volume db is missing" in str(cluster.get_status()["gateways"]),
                "the gateway has registered again, with its alarm")
     keys.rename(key_copy)

@@ -118,7 +118,15 @@ def test_rebuild_finishes_under_saturation_and_status_describes_it(
                 if sample["rebuild_remaining_bytes"] > 0 and sample["rebuild_bytes_per_second"] > 0]
     assert progress
     assert all(sample["rebuild_remaining_seconds"] > 0 for sample in progress)
-    assert {sample["rebuild_limit"] for sample in progress} & {
+
+    def list_limits(sample: Any) -> list[str]:
+        """The target has "available work" if the pacing of its sources limits the rebuild."""
+        node_limits = [node["statistics"]["background_limit"]
+                       for node in sample["nodes"] if node["name"] != "node-2"]
+        assert sample["rebuild_limit"] in node_limits
+        is_source_limited = sample["rebuild_limit"] == "available work"
+        return node_limits if is_source_limited else [sample["rebuild_limit"]]
+    assert {limit for sample in progress for limit in list_limits(sample)} & {
         "floor rate", "foreground latency", "rising while foreground latency holds",
         "saturated node thread"}
     limits = {node["statistics"]["background_rate_bytes_per_second"]
