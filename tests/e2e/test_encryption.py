@@ -195,10 +195,10 @@ def test_wrong_key_files_lose_nothing(make_cluster: ClusterFactory, tmp_path: Pa
         cluster.start_process(name)
 
     def try_reload() -> bool:
-        """Returns False if the new gateway has not passed its identity check yet."""
+        """Returns False while the new gateway is starting."""
         result = run("cluster", "reload", cluster.directory, "gateway-0", check=False)
         has_started = "not ready" in result.stderr
-        assert_failure(result, "not ready" if has_started else "identity check")
+        assert_failure(result, "not ready" if has_started else "gateway refuses the reload")
         return has_started
     wait_until(try_reload, "a reload has failed for lack of the key")
     wait_until(lambda: "key of volume db is missing" in str(cluster.get_status()["gateways"]),

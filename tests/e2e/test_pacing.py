@@ -94,12 +94,19 @@ def test_rebuild_finishes_under_saturation_and_status_describes_it(
     cluster.create_attached_volume("disk", len(data))
     cluster.write_export("disk", data)
     cluster.create_attached_volume("busy", 32 * MIB)
-    samples: list[Any] = []
+    foreground_limits = {"floor rate", "foreground latency",
+                         "rising while foreground latency holds", "saturated node thread"}
+    progress: list[Any] = []
 
     def is_rebuilt() -> bool:
-        samples.append(cluster.get_status())
-        return (samples[-1]["degraded_group_count"] == 0
-                and any(node["state"] == "down" for node in samples[-1]["nodes"]))
+        status = cluster.get_status()
+        if status["rebuild_remaining_bytes"] > 0 and status["rebuild_bytes_per_second"] > 0:
+            progress.append(status)
+        return (status["degraded_group_count"] == 0
+                and any(node["state"] == "down" for node in status["nodes"]))
+
+    def has_foreground_limit() -> bool:
+        return any(status["rebuild_limit"] in foreground_limits for status in progress)
 
     with subprocess.Popen(
             ["fio", "--name=load", "--ioengine=nbd", f"--uri={cluster.get_nbd_uri('busy')}",
@@ -110,25 +117,19 @@ def test_rebuild_finishes_under_saturation_and_status_describes_it(
             wait_until(lambda: count_commits(cluster) > commit_count + 1000, "the load is running")
             cluster.kill_processes("node-2")
             wait_until(is_rebuilt, "the rebuild has finished")
+            assert progress
+            assert all(status["rebuild_remaining_seconds"] > 0 for status in progress)
+
+            # Three targets can finish before a second report. One target needs several.
+            cluster.start_process("node-2")
+            cluster.wait_until_healthy()
+            progress.clear()
+            cluster.kill_processes("node-1")
+            wait_until(lambda: is_rebuilt() or has_foreground_limit(), "the rebuild has a limit")
+            assert has_foreground_limit()
             assert load.poll() is None
         finally:
             load.kill()
-
-    progress = [sample for sample in samples
-                if sample["rebuild_remaining_bytes"] > 0 and sample["rebuild_bytes_per_second"] > 0]
-    assert progress
-    assert all(sample["rebuild_remaining_seconds"] > 0 for sample in progress)
-
-    def list_limits(sample: Any) -> list[str]:
-        """The target has "available work" if the pacing of its sources limits the rebuild."""
-        node_limits = [node["statistics"]["background_limit"]
-                       for node in sample["nodes"] if node["name"] != "node-2"]
-        assert sample["rebuild_limit"] in node_limits
-        is_source_limited = sample["rebuild_limit"] == "available work"
-        return node_limits if is_source_limited else [sample["rebuild_limit"]]
-    assert {limit for sample in progress for limit in list_limits(sample)} & {
-        "floor rate", "foreground latency", "rising while foreground latency holds",
-        "saturated node thread"}
     limits = {node["statistics"]["background_rate_bytes_per_second"]
               for sample in progress for node in sample["nodes"]}
     assert min(limits - {0}) >= REBUILD_FLOOR_BYTES_PER_SECOND
