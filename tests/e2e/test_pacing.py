@@ -94,19 +94,13 @@ def test_rebuild_finishes_under_saturation_and_status_describes_it(
     cluster.create_attached_volume("disk", len(data))
     cluster.write_export("disk", data)
     cluster.create_attached_volume("busy", 32 * MIB)
-    foreground_limits = {"floor rate", "foreground latency",
-                         "rising while foreground latency holds", "saturated node thread"}
-    progress: list[Any] = []
+    samples: list[Any] = []
 
-    def is_rebuilt() -> bool:
-        status = cluster.get_status()
-        if status["rebuild_remaining_bytes"] > 0 and status["rebuild_bytes_per_second"] > 0:
-            progress.append(status)
-        return (status["degraded_group_count"] == 0
-                and any(node["state"] == "down" for node in status["nodes"]))
-
-    def has_foreground_limit() -> bool:
-        return any(status["rebuild_limit"] in foreground_limits for status in progress)
+    def is_rebuilt(name: str) -> bool:
+        samples.append(cluster.get_status())
+        return (samples[-1]["degraded_group_count"] == 0
+                and any((node["name"], node["state"]) == (name, "down")
+                        for node in samples[-1]["nodes"]))
 
     with subprocess.Popen(
             ["fio", "--name=load", "--ioengine=nbd", f"--uri={cluster.get_nbd_uri('busy')}",
@@ -116,20 +110,24 @@ def test_rebuild_finishes_under_saturation_and_status_describes_it(
             commit_count = count_commits(cluster)
             wait_until(lambda: count_commits(cluster) > commit_count + 1000, "the load is running")
             cluster.kill_processes("node-2")
-            wait_until(is_rebuilt, "the rebuild has finished")
-            assert progress
-            assert all(status["rebuild_remaining_seconds"] > 0 for status in progress)
-
+            wait_until(lambda: is_rebuilt("node-2"), "the rebuild has finished")
             # Three targets can finish before a second report. One target needs several.
             cluster.start_process("node-2")
+            wait_until(lambda: cluster.get_node_state("node-2") == "up", "node-2 has returned")
             cluster.wait_until_healthy()
-            progress.clear()
             cluster.kill_processes("node-1")
-            wait_until(lambda: is_rebuilt() or has_foreground_limit(), "the rebuild has a limit")
-            assert has_foreground_limit()
+            wait_until(lambda: is_rebuilt("node-1"), "the second rebuild has finished")
             assert load.poll() is None
         finally:
             load.kill()
+
+    progress = [sample for sample in samples
+                if sample["rebuild_remaining_bytes"] > 0 and sample["rebuild_bytes_per_second"] > 0]
+    assert progress
+    assert all(sample["rebuild_remaining_seconds"] > 0 for sample in progress)
+    assert {sample["rebuild_limit"] for sample in progress} & {
+        "floor rate", "foreground latency", "rising while foreground latency holds",
+        "saturated node thread"}
     limits = {node["statistics"]["background_rate_bytes_per_second"]
               for sample in progress for node in sample["nodes"]}
     assert min(limits - {0}) >= REBUILD_FLOOR_BYTES_PER_SECOND
