@@ -10,8 +10,7 @@
 verifications read the manifest of each number that their listing lacks, and fail if it exists. A number without a manifest means nothing, so an
 outdated, damaged or unwritable slot fails no job. Releases 0.3.0 and 0.2.1 list no such prefix.
 
-**What remains.** A backup of 0.3.0 that no listing has shown since the upgrade is recorded nowhere, so no job can tell its absence from a correct listing.
-Two expected failures show that.
+**What remains.** No slot has a backup of 0.3.0 that no listing has shown since the upgrade. [Another entry](bug-unindexed-backups.md) describes that.
 
 **Tests.** `AttemptTest.IndexedBackupThatEveryListingOmitsStopsPrunesAndListings`, `IndexKeepsMoreBackupsThanTheCatalogAndStopsAnOlderJob`, and `test_restore_of_all_volumes_notices_an_unlisted_manifest`.
 

@@ -23,3 +23,9 @@ gets a warning, unless its snapshot has another backup.
 is now evidence only if it references a pack of that job. So a member without changes, or one whose packs the increment
 has compacted, gets only the warning once the catalog has forgotten it. Test:
 `AttemptTest.IncrementOfARetryDoesNotMakeTheInterruptedAttemptDamage`.
+
+**Why the warning remains.** A group's job of 0.3.0 writes its members, then the commit, and nothing else. So a job that dies before its commit leaves the same objects as one
+whose commit is lost. The catalog of 0.3.0 has only each volume's newest backup, which is already used. If the next backup is full, it has no trace of its predecessor either,
+and no rule can fail for only one of the two histories. Failing for both is the bug of the second finding: one interrupted job would fail every `verify` until a prune passes it.
+Another member's increment could show the loss for a member without changes, but a `verify` that includes that member already fails.
+`AttemptTest.VerificationFailsForALostGroupCommitWithoutAnyRecord` is the expected failure.

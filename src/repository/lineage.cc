@@ -172,6 +172,17 @@ std::vector<JobId> Lineage::get_backup_ids() const {
   return ids;
 }
 
+std::vector<uint64_t> Lineage::list_pack_job_numbers() const {
+  std::vector<uint64_t> numbers;
+  for (const auto& [key, object] : objects_) {
+    if (const uint64_t number = object.name.job.number;
+        object.name.kind == ObjectKind::kPack && (numbers.empty() || numbers.back() != number)) {
+      numbers.push_back(number);
+    }
+  }
+  return numbers;
+}
+
 ExpectedJobs Lineage::get_listed_jobs() const {
   ExpectedJobs jobs{.prune_number = last_prune_number_};
   for (const JobId& id : get_backup_ids()) {

@@ -70,6 +70,8 @@ class Lineage {
   const Result<>& get_tombstone_status() const { return tombstone_status_; }
   // The ascending ids of the jobs that have a manifest and are not pruned.
   std::vector<JobId> get_backup_ids() const;
+  // The ascending numbers of the jobs that have a pack, including interrupted and pruned ones.
+  std::vector<uint64_t> list_pack_job_numbers() const;
   // The jobs that a later listing must account for.
   ExpectedJobs get_listed_jobs() const;
   // The jobs that are neither listed nor pruned, among `expected` and the backups that a listed

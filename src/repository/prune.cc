@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <iterator>
+#include <set>
+#include <vector>
 
 #include "repository/format/markers.h"
 
@@ -18,6 +20,17 @@ void insert_packs(const Manifest& manifest, PackSet& packs) {
       packs.emplace(pack.job_number, pack.pack_index);
     }
   }
+}
+
+// Release 0.3.0 has indexed none of its backups. So the job of one of `packs`, or of `job_numbers`,
+// is garbage only if a read finds no manifest. A prune keeps the jobs below `first_job_number`.
+std::vector<uint64_t> list_possible_backups(const PackSet& packs, uint64_t first_job_number,
+                                            const std::vector<uint64_t>& job_numbers = {}) {
+  std::set<uint64_t> numbers(job_numbers.begin(), job_numbers.end());
+  for (const auto& [number, index] : packs) {
+    numbers.insert(number);
+  }
+  return {numbers.lower_bound(first_job_number), numbers.end()};
 }
 
 Result<> delete_versions(ObjectStore& store, const LineageObject& object, PruneSummary& summary) {
@@ -54,6 +67,11 @@ Result<std::vector<const LineageObject*>> list_garbage(
     }
     insert_packs(*manifest, needed_packs);
   }
+  if (const Result<> complete = lineage.check_backups_listed(
+          list_possible_backups(needed_packs, first_job_number, lineage.list_pack_job_numbers()));
+      !complete) {
+    return tl::unexpected(complete.error());
+  }
   std::vector<const LineageObject*> objects;
   for (const auto& [key, object] : lineage.get_objects()) {
     const ObjectName& name = object.name;
@@ -81,6 +99,7 @@ class Pruner {
     const IntervalSet missing_jobs = lineage->find_missing_jobs(expected_);
     // The cumulative tombstone omits these numbers, and the older tombstones may be deleted.
     pruned_jobs_ = lineage->get_pruned_jobs().get_intersection({{0, options_.first_job_number}});
+    PackSet removed_packs;
     for (const uint64_t number : job_numbers) {
       // A corrupt or lost manifest must be removable, and a repeated prune must succeed.
       const Result<Manifest> manifest = lineage->read_manifest(number);
@@ -94,15 +113,17 @@ class Pruner {
           return unlocked;
         }
         summary_.group_commit_ids.insert(manifest->header.group_commit_id);
+        insert_packs(*manifest, removed_packs);
       }
       pruned_jobs_.insert({number, number + 1});
     }
     summary_.group_commit_ids.erase("");
-    const ExpectedJobs listed = lineage->get_listed_jobs();
-    std::ranges::copy(listed.backup_numbers, std::back_inserter(expected_.backup_numbers));
-    expected_.prune_number = std::max(expected_.prune_number, listed.prune_number);
-    return options_.confirm_removal().and_then(
-        [&] { return write_tombstone(kRemovalTombstoneIndex, pruned_jobs_); });
+    expect_listed_jobs(*lineage);
+    // After the tombstone, no job reads the references of the removed backups.
+    return lineage
+        ->check_backups_listed(list_possible_backups(removed_packs, options_.first_job_number))
+        .and_then(options_.confirm_removal)
+        .and_then([&] { return write_tombstone(kRemovalTombstoneIndex, pruned_jobs_); });
   }
 
   // The second tombstone covers every older job except the remaining backups. So it hides the late
@@ -125,6 +146,18 @@ class Pruner {
       summary_.remaining_commit_ids[id.number] = manifest->header.group_commit_id;
       garbage_jobs.erase({id.number, id.number + 1});
       insert_packs(*manifest, needed_packs_);
+    }
+    const Result<std::vector<uint64_t>> unlisted_numbers =
+        lineage->find_unlisted_backups(list_possible_backups(
+            needed_packs_, options_.first_job_number, lineage->list_pack_job_numbers()));
+    if (!unlisted_numbers) {
+      return tl::unexpected(unlisted_numbers.error());
+    }
+    // A manifest may have arrived after the listing. The next listing must have it.
+    if (!unlisted_numbers->empty()) {
+      std::ranges::copy(*unlisted_numbers, std::back_inserter(expected_.backup_numbers));
+      expect_listed_jobs(*lineage);
+      return mark_garbage();
     }
     for (const Interval interval : garbage_jobs.get_intervals()) {
       pruned_jobs_.insert(interval);
@@ -162,6 +195,12 @@ class Pruner {
   }
 
  private:
+  void expect_listed_jobs(const Lineage& lineage) {
+    const ExpectedJobs listed = lineage.get_listed_jobs();
+    std::ranges::copy(listed.backup_numbers, std::back_inserter(expected_.backup_numbers));
+    expected_.prune_number = std::max(expected_.prune_number, listed.prune_number);
+  }
+
   bool is_removable_unread(uint64_t number, const Error& error, uint64_t now_unix_seconds) const {
     if (!options_.removes_unreadable_backups || error.code != ErrorCode::kUnavailable) {
       return false;
@@ -203,7 +242,7 @@ class Pruner {
   ObjectStore& store_;
   const JobId& job_;
   const PruneOptions& options_;
-  ExpectedJobs expected_;  // With the jobs of the first listing.
+  ExpectedJobs expected_;  // With the jobs of the earlier listings.
   IntervalSet pruned_jobs_;
   PackSet needed_packs_;
   PruneSummary summary_;

@@ -65,9 +65,10 @@ Result<uint64_t> delete_unused_packs(ObjectStore& store, const JobId& job,
 // Removes the backups `removed_job_numbers` and every older job without a manifest from the
 // lineage of `job`, and deletes the objects that no remaining backup needs. Blocks.
 //
-// It deletes nothing unless check_listing() passes, and it can read every remaining manifest. After
-// a failure, the named backups are either all visible or all removed, and another prune completes
-// the deletion. It refuses a locked backup, and accepts the number of a missing job.
+// It deletes nothing unless check_listing() passes, it can read every remaining manifest, and no
+// listed or referenced pack belongs to an unlisted backup. After a failure, the named backups are
+// either all visible or all removed, and another prune completes the deletion. It refuses a locked
+// backup, and accepts the number of a missing job.
 // kFenced means that a newer job has started. journal/repository.md has the safety argument.
 Result<PruneSummary> prune_lineage(ObjectStore& store, const JobId& job,
                                    const std::vector<uint64_t>& removed_job_numbers,

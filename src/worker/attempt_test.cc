@@ -118,6 +118,12 @@ class AttemptTest : public testing::Test {
     const auto numbers = run_attempt().prune_selection().lineages().at(lineage_).numbers();
     return {numbers.begin(), numbers.end()};
   }
+  void omit_job_from_listings(uint64_t number) {
+    store_.is_unlisted = [number](const std::string& key) {
+      const auto name = repository::parse_object_key(key);
+      return name && name->job.number == number;
+    };
+  }
   proto::LineageState& get_state() { return (*assignment_.mutable_lineages())[lineage_]; }
   std::string get_manifest_key(uint64_t number) { return format_object_key({{lineage_, number}}); }
 
@@ -417,6 +423,13 @@ TEST_F(AttemptTest, VerificationReportsALostGroupCommit) {
   EXPECT_THAT(verify_volume().warnings(), ElementsAre(HasSubstr("'disk@s2' cannot be restored")));
 }
 
+TEST_F(AttemptTest, VerificationFailsForALostGroupCommitWithoutAnyRecord) {
+  ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {3}, 0));
+  store_.objects.erase("groups/2");
+  const proto::JobResult result = verify_volume();
+  run_expected_failure([&] { EXPECT_NE(result.error(), ""); });
+}
+
 TEST_F(AttemptTest, VerificationReportsALostCommitByItsConfirmationUntilAPruneDeletesThat) {
   ASSERT_TRUE(repository::confirm_group_commit(store_, {"2", {{lineage_, 2}}}));
   ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {3}, 0));
@@ -535,7 +548,57 @@ TEST_F(AttemptTest, PruneKeepsAnUnlistedBackupWithoutAnyRecord) {
   assign_prune(proto::JobAssignment::SELECT);
   run_attempt();
   store_.is_unlisted = nullptr;
-  run_expected_failure([&] { EXPECT_TRUE(repository::restore_image(store_, {lineage_, 2})); });
+  EXPECT_TRUE(repository::restore_image(store_, {lineage_, 2}));
+}
+
+TEST_F(AttemptTest, PruneKeepsAnUnlistedBackupWhosePackAnotherBackupReferences) {
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 4}, 0, 2), {}, {9, 4}));
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 5}, 4, 2), {9, 4}, {9, 5}));
+  const repository::MemoryStore complete = store_;
+  for (const bool removes_increment : {false, true}) {
+    store_ = complete;
+    omit_job_from_listings(4);
+    assign_prune(proto::JobAssignment::REMOVE);
+    if (removes_increment) {
+      get_state().add_removed_job_numbers(5);
+    }
+    for (int count = 0; count < 2; ++count) {
+      EXPECT_THAT(run_attempt().error(), HasSubstr("has omitted " + get_manifest_key(4)));
+    }
+    store_.is_unlisted = nullptr;
+    EXPECT_EQ(repository::restore_image(store_, {lineage_, 4}), (Image{9, 4}));
+    EXPECT_EQ(run_attempt().error(), "");
+  }
+}
+
+TEST_F(AttemptTest, PruneKeepsABackupThatNoListedObjectNames) {
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 4}, 0, 2), {}, {9, 4}));
+  omit_job_from_listings(3);
+  assign_prune(proto::JobAssignment::SELECT);
+  run_attempt();
+  store_.is_unlisted = nullptr;
+  run_expected_failure([&] { EXPECT_TRUE(repository::restore_image(store_, {lineage_, 3})); });
+}
+
+TEST_F(AttemptTest, ListedPackRevealsAnUnlistedBackupToListingsAndTheIndex) {
+  store_.is_unlisted = [&](const std::string& key) { return key == get_manifest_key(2); };
+  EXPECT_THAT(list_shard().error(), HasSubstr("has omitted " + get_manifest_key(2)));
+  EXPECT_THAT(verify_volume().error(), HasSubstr("has omitted " + get_manifest_key(2)));
+  ASSERT_EQ(start_backup(20).error(), "");
+  EXPECT_THAT(read_backup_index(store_, lineage_).value(), ElementsAre(1, 2, 3, 20));
+  // The pack of an interrupted job stops nothing.
+  store_.objects.erase(get_manifest_key(2));
+  EXPECT_EQ(list_shard().page().backups_size(), 2);
+}
+
+TEST_F(AttemptTest, ListingNoticesAnUnlistedLineageThatTheCatalogHas) {
+  get_state().add_backup_job_numbers(3);
+  EXPECT_EQ(list_shard().page().backups_size(), 3);
+  store_.is_unlisted = [](const std::string& key) { return key.starts_with("lineages/"); };
+  EXPECT_THAT(list_shard().error(), HasSubstr("has omitted " + get_manifest_key(3)));
+  // The record of an erased lineage stops nothing.
+  std::erase_if(store_.objects, [&](const auto& item) { return store_.is_unlisted(item.first); });
+  EXPECT_EQ(list_shard().error(), "");
 }
 
 TEST_F(AttemptTest, ListingNoticesAnUnlistedLineageWithoutAnyRecord) {

@@ -75,7 +75,10 @@ JobNumbers merge_numbers(const JobNumbers& left, const JobNumbers& right) {
 }
 
 Result<JobNumbers> add_unlisted_backups(const Lineage& lineage, const Slots& slots) {
-  return lineage.find_unlisted_backups(merge_numbers(slots[0], slots[1]))
+  // A pack also reveals a backup of release 0.3.0, which no slot has.
+  return lineage
+      .find_unlisted_backups(
+          merge_numbers(merge_numbers(slots[0], slots[1]), lineage.list_pack_job_numbers()))
       .map([&](const JobNumbers& unlisted) {
         return merge_numbers(lineage.get_listed_jobs().backup_numbers, unlisted);
       });

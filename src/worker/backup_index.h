@@ -16,7 +16,8 @@ namespace steadydisk::worker {
 Result<std::vector<uint64_t>> read_backup_index(repository::ObjectStore& store,
                                                 const std::string& name);
 
-// The ascending numbers of the backups that `lineage` has, or that are indexed and exist.
+// The ascending numbers of the backups that `lineage` has, or that exist and are indexed or have a
+// listed pack.
 Result<std::vector<uint64_t>> list_existing_backups(const repository::Lineage& lineage);
 
 // Indexes the existing backups and `job`, before that writes its manifest. Fails with kUnavailable

@@ -1,5 +1,7 @@
+#include <algorithm>
 #include <chrono>
 #include <set>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -33,6 +35,25 @@ void fill_info(const repository::BackupHeader& header, proto::BackupInfo& info) 
   info.set_is_incremental(!header.base_identity.empty());
   info.set_is_encrypted(snapshot.layout.is_encrypted());
   info.set_locked_until_unix_seconds(static_cast<int64_t>(header.retain_until_unix_seconds));
+}
+
+// The repository's index lacks the lineages that only release 0.3.0 has written.
+Result<> check_catalog_backups_listed(const Attempt& attempt, const std::string& id_prefix,
+                                      const std::vector<repository::Lineage>& lineages) {
+  for (const auto& [name, state] : attempt.assignment.lineages()) {
+    if (!name.starts_with(id_prefix)) {
+      continue;
+    }
+    const repository::Lineage empty_lineage(attempt.store, name);
+    const auto listed = std::ranges::find(lineages, name, &repository::Lineage::get_name);
+    const repository::Lineage& lineage = listed == lineages.end() ? empty_lineage : *listed;
+    const auto& numbers = state.backup_job_numbers();
+    if (Result<> complete = lineage.check_backups_listed(std::span(numbers.data(), numbers.size()));
+        !complete) {
+      return complete;
+    }
+  }
+  return {};
 }
 
 // Includes the backups whose manifest is lost or unreadable, as unusable ones without a header.
@@ -73,10 +94,14 @@ Result<> run_listing(Attempt& attempt) {
       page.set_next_shard(shard);
       break;
     }
+    const std::string id_prefix = make_id_prefix(request.selection(), shard);
     auto listing =
-        load_indexed_lineages(attempt.store, make_id_prefix(request.selection(), shard),
-                              make_marker_predicate(attempt.store))
-            .and_then([&](const auto& lineages) { return list_known_backups(attempt, lineages); })
+        load_indexed_lineages(attempt.store, id_prefix, make_marker_predicate(attempt.store))
+            .and_then([&](const auto& lineages) {
+              return check_catalog_backups_listed(attempt, id_prefix, lineages).and_then([&] {
+                return list_known_backups(attempt, lineages);
+              });
+            })
             .and_then([&](repository::BackupListing all) {
               return select_intact_copies(attempt.store, std::move(all), request.selection());
             });

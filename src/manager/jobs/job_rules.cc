@@ -133,6 +133,20 @@ void prepare_verification(const RepositoryTable::Entry& repository, proto::Verif
   }
 }
 
+// Adds the newest backup of each selected lineage, since release 0.3.0 indexes none.
+void prepare_listing(const RepositoryTable::Entry& repository, const proto::ListBackups& request,
+                     proto::JobAssignment& assignment) {
+  const std::string prefix = make_id_prefix(request.selection(), request.first_shard());
+  for (const auto& [volume_id, lineage] : repository.lineages) {
+    if (lineage.has_newest_backup() &&
+        (is_sharded(request.selection()) ? lineage.name() >= prefix
+                                         : lineage.name().starts_with(prefix))) {
+      (*assignment.mutable_lineages())[lineage.name()].add_backup_job_numbers(
+          lineage.newest_backup().job_number());
+    }
+  }
+}
+
 void forget_damaged_backups(JobContext& context, const proto::Job& job,
                             const proto::JobResult& result) {
   std::map<std::string, std::set<uint64_t>> numbers;  // By lineage.
@@ -358,6 +372,9 @@ Result<> prepare_attempt(JobContext& context, proto::JobRecord& record,
       .and_then([&](const RepositoryTable::Entry* repository) {
         if (job.has_verify()) {
           prepare_verification(*repository, *job.mutable_verify(), assignment);
+        }
+        if (job.has_list()) {
+          prepare_listing(*repository, job.list(), assignment);
         }
         Result<> result = job.has_prune()
                               ? prepare_prune(repository->record, schedule, *job.mutable_prune())
