@@ -93,6 +93,18 @@ class JobTest : public ManagerTest {
     worker_.finish_attempt(assignment.attempt_id(), result);
     world_.run_for(100ms);
   }
+  // Has a backup for each of `count` former names of the first volume that was backed up.
+  proto::JobResult make_lineage_page(const std::string& name_prefix, int count) {
+    const std::string current = worker_.assignments.begin()->second.job().volumes(0).lineage();
+    proto::JobResult result;
+    for (int index = 0; index < count; ++index) {
+      proto::BackupInfo& info = *result.mutable_page()->add_backups();
+      info.set_volume(name_prefix + std::to_string(index));
+      info.set_id(make_lineage_prefix(info.volume()) + current.substr(current.find('-') + 1) +
+                  "/1");
+    }
+    return result;
+  }
   void set_schedule(const std::string& name, int interval_seconds, int backup_keep_count) {
     ASSERT_EQ(
         get_failure(fmt::format(
@@ -594,6 +606,73 @@ TEST_F(JobTest, LineageOfAFormerVolumeNameIsAdoptedOnceAndPruned) {
   EXPECT_EQ(prune.volumes().at(0).lineage(), former);
   EXPECT_EQ(prune.prune().keep_count(), 3);
   EXPECT_EQ(get_batch(batch_id).job_count(), 3);
+}
+
+TEST_F(JobTest, WaitingPruneCoversALineageThatABackupAdds) {
+  const uint64_t batch_id = start_prune("selections {} keep_count: 3");
+  const uint64_t discovery_id = wait_for_attempt().first;
+  restart_manager();
+  start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
+  worker_.finish_attempt(discovery_id);
+  const proto::JobAssignment prune = wait_for_assignment();
+  ASSERT_EQ(prune.job().prune().keep_count(), 3);
+  finish_removal(prune);
+  EXPECT_GE(wait_for_attempt().second.volumes(0).job_number(), get_state(prune).job_number_limit());
+  EXPECT_EQ(get_batch(batch_id).succeeded_count(), 2);
+  // The prune is over.
+  start_backups("snapshots { volume: 'v1' snapshot: 'a' }");
+  EXPECT_EQ(get_batch(batch_id).job_count(), 2);
+}
+
+TEST_F(JobTest, WaitingPrunesCoverALineageThatAListingOrAnotherPruneAdopts) {
+  complete_backup("a");
+  const uint64_t first_id = start_prune("selections {} keep_count: 3");
+  const uint64_t second_id = start_prune("selections {} keep_count: 2");
+  start_request("list_backups { repository: 'r' }");
+  world_.run_for(1s);
+  worker_.finish_attempt(worker_.jobs.rbegin()->first, make_lineage_page("listed", 1));
+  ASSERT_FALSE(wait_for_reply().has_failure());
+  const auto discovery = std::ranges::find_if(worker_.jobs, [](const auto& item) {
+    return item.second.has_prune() && item.second.volumes().empty();
+  });
+  ASSERT_NE(discovery, worker_.jobs.end());
+  worker_.finish_attempt(discovery->first, make_lineage_page("found", 1));
+  world_.run_for(1s);
+  EXPECT_EQ(get_batch(first_id).job_count(), 4);
+  EXPECT_EQ(get_batch(second_id).job_count(), 4);
+}
+
+TEST_F(JobTest, PruneCoversALineageThatIsAdoptedDuringItsSubmission) {
+  constexpr int kLineageCount = 3000;
+  complete_backup("a");
+  start_prune("selections {} keep_count: 2");
+  world_.run_for(1s);
+  ASSERT_THAT(worker_.jobs, SizeIs(2));
+  const uint64_t discovery_id = worker_.jobs.rbegin()->first;
+  start_request("list_backups { repository: 'r' }");
+  world_.run_for(1s);
+  worker_.finish_attempt(worker_.jobs.rbegin()->first, make_lineage_page("old", kLineageCount));
+  ASSERT_FALSE(wait_for_reply().has_failure());
+  start_request("start_jobs { repository: 'r' prunes { selections {} keep_count: 3 } }");
+  worker_.finish_attempt(discovery_id, make_lineage_page("late", 1));
+  const uint64_t batch_id = wait_for_reply().job_listing().batch().id();
+  world_.run_for(1s);
+  // The others are for v0, for late0 and the discovery.
+  EXPECT_EQ(get_batch(batch_id).job_count(), kLineageCount + 3);
+}
+
+TEST_F(JobTest, ListingExpectsTheNewestBackupOfEachSelectedLineage) {
+  const uint64_t number = complete_backup("a");
+  for (const std::string volume : {"", "v0", "v1"}) {
+    start_request("list_backups { repository: 'r' selection { volume: '" + volume + "' } }");
+    const proto::JobAssignment listing = wait_for_assignment();
+    ASSERT_THAT(listing.lineages(), SizeIs(volume == "v1" ? 0 : 1));
+    for (const auto& [name, state] : listing.lineages()) {
+      EXPECT_THAT(state.backup_job_numbers(), ElementsAre(number));
+    }
+    worker_.finish_attempt(listing.attempt_id());
+    ASSERT_FALSE(wait_for_reply().has_failure());
+  }
 }
 
 TEST_F(JobTest, TruncatedSelectionIsContinued) {

@@ -131,6 +131,27 @@ def test_prune_without_names_covers_a_repository_that_was_added_again(
     expect_true(len(list_backups(cluster)) == 1, f"both backups remain: {result.stdout}")
 
 
+def test_prune_covers_a_volume_that_becomes_known_while_it_waits(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    path = start_with_repository(cluster)
+    cluster.run_command("volume", "create", "db", "--size", MIB)
+    for snapshot in ("monday", "tuesday"):
+        create_backup(cluster, f"db@{snapshot}")
+    cluster.run_command("snapshot", "create", "db@wednesday")
+    cluster.run_command("repository", "remove", "offsite")
+    add_directory_repository(cluster, path)
+    cluster.kill_processes("worker-0")
+    prune = cluster.query_json("backup", "prune", "--keep", 1, "--no-wait", *OFFSITE)
+    run_backup_command(cluster, "create", "db@wednesday", "--no-wait")
+    cluster.start_process("worker-0")
+    cluster.run_command("backup", "wait", prune["id"])
+    wait_for_jobs(cluster)
+
+    snapshots = [backup["snapshot"] for backup in list_backups(cluster)]
+    assert snapshots == ["tuesday", "wednesday"]
+
+
 def test_keep_count_retains_a_cut_after_the_loss_of_a_reused_member(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster

@@ -3,9 +3,6 @@
 import signal
 import time
 
-from known_issues.backup_steps import (
-    OFFSITE, add_directory_repository, create_backup, list_backups, run_backup_command,
-    start_with_repository, wait_for_jobs)
 from known_issues.expectations import expect_success, expect_true, fails_always, poll_until
 from known_issues.steps import OLD_BLOCK, create_disk, restart_daemon
 from support.cluster import MIB, RELEASE_0_3_BINARY, connect_new_client
@@ -31,28 +28,6 @@ def test_status_does_not_count_an_idle_released_node_whose_writes_hang(
 
     expect_true(poll_until(lambda: cluster.get_status()["degraded_group_count"]),
                 "no group is degraded")
-
-
-@fails_always
-def test_prune_covers_a_volume_that_becomes_known_while_it_waits(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    path = start_with_repository(cluster)
-    cluster.run_command("volume", "create", "db", "--size", MIB)
-    for snapshot in ("monday", "tuesday"):
-        create_backup(cluster, f"db@{snapshot}")
-    cluster.run_command("snapshot", "create", "db@wednesday")
-    cluster.run_command("repository", "remove", "offsite")
-    add_directory_repository(cluster, path)
-    cluster.kill_processes("worker-0")
-    prune = cluster.query_json("backup", "prune", "--keep", 1, "--no-wait", *OFFSITE)
-    run_backup_command(cluster, "create", "db@wednesday", "--no-wait")
-    cluster.start_process("worker-0")
-    cluster.run_command("backup", "wait", prune["id"])
-    wait_for_jobs(cluster)
-
-    snapshots = [backup["snapshot"] for backup in list_backups(cluster)]
-    expect_true("monday" not in snapshots, f"{snapshots=}")
 
 
 @fails_always

@@ -142,6 +142,9 @@ JobEntry& JobQueue::insert_job(proto::JobRecord record) {
   if (entry.record.job().has_restore()) {
     restore_ids_.emplace(entry.record.job().restore().source().volume(), id);
   }
+  if (entry.record.job().has_prune() && entry.record.job().volumes().empty()) {
+    discovery_ids_.insert(id);
+  }
   if (entry.record.attempt_id() != 0) {
     acquire_locks(entry);
   } else {
@@ -279,6 +282,7 @@ void JobQueue::finish_job(JobEntry& entry, const proto::JobResult& result) {
   const proto::JobRecord& record = owner.mapped().record;
   ready_ids_[get_job_class(record.job())].erase(make_ready_key(record));
   restore_ids_.erase({record.job().restore().source().volume(), record.id()});
+  discovery_ids_.erase(record.id());
   for (const proto::JobVolume& volume : record.job().volumes()) {
     jobs_by_volume_.erase({volume.lineage_volume_id(), record.id()});
   }
@@ -327,6 +331,16 @@ std::vector<const JobEntry*> JobQueue::list_restores(const std::string& source_v
   for (auto next = restore_ids_.lower_bound({source_volume, 0});
        next != restore_ids_.end() && next->first == source_volume; ++next) {
     entries.push_back(&jobs_.at(next->second));
+  }
+  return entries;
+}
+
+std::vector<const JobEntry*> JobQueue::list_discoveries(const std::string& repository) const {
+  std::vector<const JobEntry*> entries;
+  for (const uint64_t id : discovery_ids_) {
+    if (const JobEntry& entry = jobs_.at(id); entry.record.job().repository() == repository) {
+      entries.push_back(&entry);
+    }
   }
   return entries;
 }

@@ -67,6 +67,8 @@ class JobQueue {
   // The jobs that write a lineage of the volume.
   std::vector<JobEntry*> list_volume_jobs(VolumeId volume_id) const;
   std::vector<const JobEntry*> list_restores(const std::string& source_volume) const;
+  // The prunes without volumes, each of which discovers the unrecorded lineages for its batch.
+  std::vector<const JobEntry*> list_discoveries(const std::string& repository) const;
 
  private:
   enum JobClass : uint8_t { kDurable, kStandby, kQuery, kJobClassCount };
@@ -88,6 +90,7 @@ class JobQueue {
   std::map<uint64_t, JobEntry> jobs_;
   std::map<std::pair<VolumeId, uint64_t>, JobEntry*> jobs_by_volume_;
   std::set<std::pair<std::string, uint64_t>> restore_ids_;  // With the source's volume.
+  std::set<uint64_t> discovery_ids_;
   std::map<uint64_t, JobEntry*> attempts_;
   std::array<size_t, kJobClassCount> attempt_counts_{};
   JobClass last_started_class_ = kDurable;  // It is never kQuery.

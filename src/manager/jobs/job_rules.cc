@@ -337,7 +337,9 @@ void submit_job(JobContext& context, proto::Job job, uint64_t batch_id) {
   for (const proto::JobVolume& named : job.volumes()) {
     const VolumeState* volume = context.leader.state.find_volume(named.lineage_volume_id());
     if (volume != nullptr && job.has_backup()) {
-      context.repositories.add_lineage(job.repository(), volume->record);
+      register_lineage(context, job.repository(), [&] {
+        return context.repositories.add_lineage(job.repository(), volume->record);
+      });
     }
     if (job.schedule().empty()) {
       continue;

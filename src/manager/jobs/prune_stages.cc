@@ -4,6 +4,7 @@
 #include <ranges>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/checksum.h"
 #include "control/job_description.h"
@@ -54,27 +55,55 @@ void clear_selected_bases(JobContext& context, const proto::JobRecord& record) {
   }
 }
 
-// Adopts the lineages in `page`, and adds their prunes to the batch. Returns their count.
-int add_found_lineages(JobContext& context, const proto::JobRecord& record,
-                       const proto::BackupPage& page) {
+}  // namespace
+
+proto::Job make_lineage_prune(const proto::Job& discovery, const proto::LineageRecord& lineage) {
+  proto::Job job = discovery;
+  proto::JobVolume& volume = *job.add_volumes();
+  volume.set_name(lineage.volume());
+  volume.set_lineage_volume_id(lineage.volume_id());
+  return job;
+}
+
+VolumeId register_lineage(JobContext& context, const std::string& repository,
+                          absl::FunctionRef<VolumeId()> add_record) {
+  const std::vector<const JobEntry*> discoveries = context.queue.list_discoveries(repository);
+  if (!discoveries.empty()) {
+    // The id counter and up to two lineages are saved atomically with each job and its batch.
+    context.leader.state.get_writer().reserve_changes(
+        std::min(3 + 2 * discoveries.size(), CatalogWriter::kMaxAtomicChanges));
+  }
+  const VolumeId id = add_record();
+  if (id == 0) {
+    return 0;
+  }
+  const proto::LineageRecord& lineage = *context.repositories.find_lineage(repository, id);
+  for (const JobEntry* discovery : discoveries) {
+    const proto::JobRecord& record = discovery->record;
+    context.queue.add_job(make_lineage_prune(record.job(), lineage), record.batch_id(),
+                          record.deadline_unix_seconds());
+  }
+  return id;
+}
+
+int adopt_lineages(JobContext& context, const std::string& repository,
+                   const proto::BackupPage& page) {
   int count = 0;
-  for (const proto::BackupInfo& backup : page.backups()) {
-    // A later attempt would not report the lineage again, so both are saved with the batch.
-    context.leader.state.get_writer().reserve_changes(4);
-    if (const VolumeId id = context.repositories.adopt_lineage(record.job().repository(), backup);
-        id != 0) {
-      proto::Job job = record.job();
-      proto::JobVolume& volume = *job.add_volumes();
-      volume.set_name(backup.volume());
-      volume.set_lineage_volume_id(id);
-      context.queue.add_job(std::move(job), record.batch_id(), record.deadline_unix_seconds());
-      ++count;
+  for (const auto* backups : {&page.backups(), &page.unusable_backups()}) {
+    for (const proto::BackupInfo& backup : *backups) {
+      const std::string name = split_backup_id(backup.id()).first;
+      const auto* lineage =
+          context.repositories.find_lineage(repository, get_lineage_volume_id(name));
+      if ((lineage != nullptr && lineage->name() == name) ||
+          register_lineage(context, repository, [&] {
+            return context.repositories.adopt_lineage(repository, backup);
+          }) != 0) {
+        ++count;
+      }
     }
   }
   return count;
 }
-
-}  // namespace
 
 void prepare_prune_stage(const JobContext& context, proto::JobRecord& record,
                          proto::JobAssignment& assignment) {
@@ -128,7 +157,7 @@ bool advance_prune_stage(JobContext& context, proto::JobRecord& record, proto::J
     return true;
   }
   if (record.job().volumes().empty()) {
-    return add_found_lineages(context, record, result.page()) > 0 &&
+    return adopt_lineages(context, record.job().repository(), result.page()) > 0 &&
            result.page().backups_size() >= kMaxReportedLineageCount;
   }
   add_totals(record.earlier_totals(), *result.mutable_totals());

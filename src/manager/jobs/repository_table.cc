@@ -124,12 +124,13 @@ void RepositoryTable::resume_pruning(const std::string& name) {
   context_.state.get_writer().put_record(record);
 }
 
-void RepositoryTable::add_lineage(const std::string& repository,
-                                  const proto::VolumeRecord& volume) {
+VolumeId RepositoryTable::add_lineage(const std::string& repository,
+                                      const proto::VolumeRecord& volume) {
   const proto::LineageRecord* existing = find_lineage(repository, volume.id());
   if (existing != nullptr && existing->volume() == volume.name()) {
-    return;
+    return 0;
   }
+  VolumeId added_id = volume.id();
   proto::LineageRecord lineage = make_lineage(repository, volume.name(), volume.id());
   // Readers find a lineage by its volume's name, which a catalog restore can change. The former
   // lineage remains prunable under an id that no volume has.
@@ -138,10 +139,12 @@ void RepositoryTable::add_lineage(const std::string& repository,
     const proto::LineageRecord* same_name = find_named_lineage(repository, lineage.name());
     former.set_volume_id(same_name != nullptr ? same_name->volume_id()
                                               : context_.state.allocate_id());
+    added_id = same_name != nullptr ? 0 : former.volume_id();
     context_.state.get_writer().reserve_changes(2);
     save_lineage(former);
   }
   save_lineage(lineage);
+  return added_id;
 }
 
 VolumeId RepositoryTable::adopt_lineage(const std::string& repository,
@@ -161,14 +164,6 @@ VolumeId RepositoryTable::adopt_lineage(const std::string& repository,
   }
   save_lineage(lineage);
   return lineage.volume_id();
-}
-
-void RepositoryTable::adopt_lineages(const std::string& repository, const proto::BackupPage& page) {
-  for (const auto* backups : {&page.backups(), &page.unusable_backups()}) {
-    for (const proto::BackupInfo& backup : *backups) {
-      adopt_lineage(repository, backup);
-    }
-  }
 }
 
 const proto::LineageRecord* RepositoryTable::find_named_lineage(const std::string& repository,

@@ -32,12 +32,10 @@ class RepositoryTable {
   void resume_pruning(const std::string& name);
   // Resets the lineages that the location has lost, as an initialization's `result` shows.
   void forget_erased_lineages(const std::string& repository, const proto::JobResult& result);
-  // Does nothing if the lineage exists.
-  void add_lineage(const std::string& repository, const proto::VolumeRecord& volume);
+  // Does nothing if the lineage exists. Returns the volume_id of the added record, or zero.
+  VolumeId add_lineage(const std::string& repository, const proto::VolumeRecord& volume);
   void save_lineage(const proto::LineageRecord& lineage);
-  // Adds the listed lineages of this cluster whose records have been lost, so that they can be
-  // pruned.
-  void adopt_lineages(const std::string& repository, const proto::BackupPage& page);
+  // Adds a listed lineage of this cluster whose record has been lost, so that it can be pruned.
   // Returns the volume_id of the added record, or zero.
   VolumeId adopt_lineage(const std::string& repository, const proto::BackupInfo& backup);
 

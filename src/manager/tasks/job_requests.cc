@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "control/job_description.h"
 #include "manager/jobs/job_dispatcher.h"
 #include "manager/jobs/job_listing.h"
 #include "manager/jobs/job_rules.h"
+#include "manager/jobs/prune_stages.h"
 #include "manager/registry/cluster_version.h"
 #include "manager/tasks/job_planning.h"
 #include "manager/tasks/request_order.h"
@@ -62,7 +64,7 @@ class QueryTask final : public AdminTask {
     }
     page_ = result_->page();
     RepositoryTable& table = context_.jobs->repositories;
-    table.adopt_lineages(job_.repository(), page_);
+    adopt_lineages(*context_.jobs, job_.repository(), page_);
     if (Result<> status = get_job_status(*result_); !status || !job_.has_initialize()) {
       return status;
     }
@@ -102,6 +104,7 @@ struct Submission {
   uint64_t request_id = 0;
   uint64_t batch_id = 0;
   size_t submitted_count = 0;
+  std::set<VolumeId> pruned_volume_ids;  // Of the submitted prunes.
 };
 
 // Adds the next few jobs. After a failover, a request for restores continues its batch. Any other
@@ -113,7 +116,7 @@ class SubmitTask final : public AdminTask {
       : AdminTask(context, repository), submission_(std::move(submission)) {}
 
   Outcome advance_task(bool /*is_expired*/) override {
-    auto& [jobs, request_id, batch_id, submitted_count] = *submission_;
+    auto& [jobs, request_id, batch_id, submitted_count, pruned_volume_ids] = *submission_;
     JobQueue& queue = context_.jobs->queue;
     if (!context_.jobs->repositories.find_repository(get_subject()) ||
         (batch_id != 0 && queue.find_batch(batch_id) == nullptr)) {
@@ -124,6 +127,11 @@ class SubmitTask final : public AdminTask {
     }
     const size_t end = std::min(jobs.size(), submitted_count + kJobsPerTask);
     for (size_t index = submitted_count; index < end; ++index) {
+      if (const proto::Job& job = jobs[index]; job.has_prune() && job.volumes().empty()) {
+        submit_unplanned_prunes(job);
+      } else if (job.has_prune()) {
+        pruned_volume_ids.insert(job.volumes(0).lineage_volume_id());
+      }
       submit_job(*context_.jobs, std::move(jobs[index]), batch_id);
     }
     submitted_count = end;
@@ -143,6 +151,16 @@ class SubmitTask final : public AdminTask {
   }
 
  private:
+  // For the lineages that were recorded between the request's plan and its last job, `discovery`.
+  void submit_unplanned_prunes(const proto::Job& discovery) {
+    JobContext& jobs = *context_.jobs;
+    for (const auto& [id, lineage] : jobs.repositories.get_entries().at(get_subject()).lineages) {
+      if (!submission_->pruned_volume_ids.contains(id)) {
+        submit_job(jobs, make_lineage_prune(discovery, lineage), submission_->batch_id);
+      }
+    }
+  }
+
   std::shared_ptr<Submission> submission_;
   bool is_sealing_ = false;
 };
