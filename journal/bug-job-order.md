@@ -21,3 +21,9 @@ finished backup.
 
 **Cost and limits.** A frequent schedule waits for a rare one's job on the same volume. A backup is still full if a
 newer snapshot's backup starts before it is submitted, or during its backoff.
+
+That remains open, as `JobTest.RetriedBackupOfARareScheduleIsIncremental` shows. None of these options was built:
+
+- Hold the newer backups until the retry has succeeded. One failing backup would then stop the frequent schedule.
+- Use an older backup as the base. The catalog records only the newest, and the frequent schedule may have deleted every older snapshot and backup.
+- Use the newer backup as the base. Exports and standbys assume that a base precedes its increment, and is no larger.

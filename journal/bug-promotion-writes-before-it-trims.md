@@ -9,6 +9,8 @@ frees the new ones, and waits at 95%.
 
 - Trim ahead when a write is refused. Every member derives `revert_cursor` from the last entry, so a new primary would then skip the unrestored blocks.
   It needs a trim that leaves the cursor, which is a new kind of log entry.
+- Trim ahead, and let each new primary ignore the cursor. Its scan would also list the blocks that the revert has already written, so every
+  failover would repeat the whole copy, and frequent ones could keep any revert from ending.
 - Admit a cut only if all its volumes fit. The manager spreads an import's size over one volume's nodes, so it would refuse groups of unequal volumes that fit.
 - Revert to an empty volume first. The second revert would then copy every block.
 

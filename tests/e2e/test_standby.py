@@ -506,10 +506,23 @@ def test_demoted_volume_with_another_key_names_the_remedy(
     sites.exchange_key_files()
     for cluster in (sites.a, sites.b):
         cluster.create_attached_volume("db", MIB)
-    demote_volume(sites.a, "db", "--max-lag", "2s")
+    sites.a.write_export("db", b"a" * MIB)
+    demotion = "db@" + demote_volume(sites.a, "db", "--max-lag", "2s")["snapshot"]
     back_up_marker(sites.b, "db", "next", b"b")
     wait_until(lambda: "different keys" in sites.a.run_command("standby", "status").stdout,
                "the standby reports the keys")
+
+    sites.a.run_command("standby", "remove", "db")
+    sites.a.run_command("volume", "create", "db-old", "--from", demotion)
+    sites.a.run_command("snapshot", "unprotect", demotion)
+    wait_until(lambda: sites.a.run_command("snapshot", "delete", demotion,
+                                           check=False).returncode == 0, "the clone is complete")
+    sites.a.run_command("volume", "delete", "db")
+    sites.a.run_command("standby", "create", "db", *OFFSITE, "--max-lag", "2s")
+    promote_and_attach(sites.a, "db")
+    sites.a.run_command("volume", "attach", "db-old", "--gateway", "gateway-0")
+    assert sites.a.read_export("db") == b"b" * MIB
+    assert sites.a.read_export("db-old") == b"a" * MIB
 
 
 def test_catalog_restore_does_not_overwrite_a_promoted_volume(sites):
