@@ -20,7 +20,7 @@ An entry can be replaced only if its socket was closed or gone within 60 s of th
 `test_tcp_client_that_reads_between_reloads_counts_once`.
 
 **Cost and limits.** A client that notices the close only after 45 to 60 s, or after a reboot of the gateway's host, counts for 24 h. Further restarts no longer
-extend that. A gateway with TCP clients saves its state every 15 s. A client that has closed its socket and has not reconnected is still indistinguishable from one that has.
+extend that. A gateway with TCP clients saves its state every 15 s.
 In a new network namespace every old socket looked closed, so the id includes the namespace's cookie (`TcpSocketStateTest`).
 
 ## After a long outage
@@ -28,3 +28,28 @@ In a new network namespace every old socket looked closed, so the id includes th
 An independent tester (a model) stopped a gateway for 62 s. Its client reconnected, wrote and ended, and `volume detach` was still refused. That is a cost of this fix, and stays.
 Once the kernel has discarded the old socket, "A reconnects" and "A is idle, and B on its host writes" give the gateway the same input: NBD has no client identity, and
 A's half-closed socket sends nothing. One of the two must get the wrong answer, and a refusal that `--force` overrides is the harmless one.
+
+| Other option | Verdict |
+| --- | --- |
+| `TCP_LINGER2` of 120 s, the kernel's maximum | Not built. It only moves the threshold from 45 to 105 s. |
+| Probe the client's old port from the listener's | Not built. The gateway would connect to its clients, and a firewall's reset would look like a close. |
+
+## A client between two attempts
+
+**How it showed.** QEMU had a write waiting during an outage of 8 s. After the restart, libnbd on the same host wrote and ended. An unforced detach succeeded,
+although QEMU was to reconnect 6 s later.
+
+**Cause.** A close was taken as proof that the next writer is that client. QEMU 7.2 does connect at once, but after a failure it waits: its attempts came
+at 0, 1, 3, 7, 15, 31, 47 and 63 s.
+
+**Fix.** If the gateway sees a close while the client's host has no new connection, the entry stays for 20 s, even if a writer replaces it. The gateway
+looks before it accepts any client. `ExportUser.is_replaced` keeps such an entry across a restart, which repeats the 20 s.
+
+**What cannot be fixed.** Take "A closes, reconnects, writes and ends" and "A closes, B writes and ends, and A reconnects at time T". The gateway has the same
+input until T, so it must refuse a detach in both or in neither. Only a bound on T ends that refusal, and a client that is stopped or cut off has none below its
+`reconnect-delay`. Covering it means `--force` for a day after each reload with a TCP client. The fix covers every T that a running QEMU with a working network has.
+
+**Test.** `test_retrying_qemu_stays_a_user_after_another_tcp_client_has_written` and `TcpUserTest`.
+`TcpUserTest.ClientThatMissesItsRetriesOutlastsAnotherWriterOfItsHost` is an expected failure.
+
+**Cost.** If a client has reconnected after an outage and ended, an unforced detach is refused until 20 s after the gateway's start.

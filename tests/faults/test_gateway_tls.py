@@ -10,7 +10,8 @@ import time
 from known_issues.expectations import STALL_SECONDS, expect_replies, expect_true, poll_until
 from known_issues.steps import NEW_BLOCK, OLD_BLOCK
 from known_issues.test_credentials import connect_over_tcp, export_over_tcp, secure  # noqa: F401
-from support.cluster import BINARY, MIB, TIMEOUT_SECONDS, connect_new_client, wait_until
+from support.cluster import (
+    BINARY, MIB, TIMEOUT_SECONDS, assert_failure, connect_new_client, wait_until)
 from support.nbd_client import NbdClient
 from support.tls import (
     NBD_OPT_STARTTLS, NBD_OPTION_MAGIC, TlsCluster, receive_exactly, send_nbd_option)
@@ -115,3 +116,47 @@ def test_tcp_client_that_reads_between_reloads_counts_once(
     def detach_volume() -> bool:
         return cluster.run_command("volume", "detach", "db", check=False).returncode == 0
     expect_true(poll_until(detach_volume, 3), "the volume is in use without a client")
+
+
+def test_retrying_qemu_stays_a_user_after_another_tcp_client_has_written(
+        secure: TlsCluster) -> None:  # noqa: F811
+    cluster = secure.cluster
+    secure.addresses["nbd"] = (secure.host, 10809)
+    command = [BINARY, "gateway", "--name", "tcp", "--managers", secure.manager_address,
+               "--data-directory", cluster.directory / "tcp", f"--nbd-listen={secure.host}:10809",
+               "--tls-directory", secure.issue_credential("gateway", "tcp")]
+
+    def start_gateway() -> subprocess.Popen[bytes]:
+        process = secure.stack.enter_context(subprocess.Popen(command))
+        secure.stack.callback(process.kill)
+        wait_until(lambda: any((entry["name"], entry["state"]) == ("tcp", "up")
+                               for entry in cluster.get_status()["gateways"]), "tcp is up")
+        return process
+
+    def detach_volume() -> subprocess.CompletedProcess[str]:
+        return cluster.run_command("volume", "detach", "db", check=False)
+    gateway = start_gateway()
+    cluster.create_attached_volume("db", MIB, "tcp")
+    export = cluster.query_json("volume", "show", "db")["nbd_export"]
+    credential = secure.issue_credential("nbd-client", "db")
+    options = secure.get_qemu_options(export, credential)
+    options[-1] += ",reconnect-delay=86400"
+    qemu = secure.stack.enter_context(subprocess.Popen(
+        ["qemu-io", *options], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
+    secure.stack.callback(qemu.kill)
+    assert qemu.stdin is not None and qemu.stdout is not None
+    qemu.stdin.write(b"read 0 4k\n")
+    assert b"read 4096/4096" in qemu.stdout.readline()
+    time.sleep(1)  # The gateway stores its record of the client.
+    gateway.kill()
+    gateway.wait()
+    qemu.stdin.write(b"write 0 4k\n")
+    time.sleep(8)  # QEMU tries to connect after 0, 1, 3, 7 and 15 s.
+    start_gateway()
+    other_handle = connect_over_tcp(secure, credential, export)
+    other_handle.pwrite(NEW_BLOCK, 0)
+    other_handle.shutdown()
+
+    assert_failure(detach_volume(), "in use")
+    assert b"wrote 4096/4096" in qemu.communicate(timeout=TIMEOUT_SECONDS)[0]
+    wait_until(lambda: detach_volume().returncode == 0, "the volume has no user")

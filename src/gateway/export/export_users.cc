@@ -20,19 +20,23 @@ void set_connected_time(proto::ExportUser& user, Instant time) {
 
 bool has_same_host(const proto::ExportUser& awaited, const proto::ExportUser& user) {
   return awaited.token() == user.token() && awaited.is_remote() && user.is_remote() &&
-         (awaited.host().empty() || awaited.host() == user.host());
+         !awaited.is_replaced() && (awaited.host().empty() || awaited.host() == user.host());
 }
 
-// Removes one of `awaited_users` whose reconnection `user` can be.
-bool erase_replaced_user(std::vector<proto::ExportUser>& awaited_users,
-                         const proto::ExportUser& user) {
+// Replaces one of `awaited_users` whose reconnection `user` can be.
+bool replace_awaited_user(std::vector<proto::ExportUser>& awaited_users,
+                          const proto::ExportUser& user, bool may_retry) {
   const auto replaced = std::ranges::find_if(awaited_users, [&](const proto::ExportUser& awaited) {
     return has_same_host(awaited, user) && awaited.socket_id().empty();
   });
   if (replaced == awaited_users.end()) {
     return false;
   }
-  awaited_users.erase(replaced);
+  if (may_retry) {
+    replaced->set_is_replaced(true);
+  } else {
+    awaited_users.erase(replaced);
+  }
   return true;
 }
 
@@ -101,7 +105,7 @@ bool ExportUsers::replace_user(const proto::ExportUser& user) {
       detect_closed_socket(awaited);
     }
   }
-  return erase_replaced_user(awaited_users_, user);
+  return replace_awaited_user(awaited_users_, user, retry_deadlines_.contains(user.token()));
 }
 
 // After kClosedSocketLifetime, a missing socket says nothing about its client.
@@ -110,7 +114,17 @@ void ExportUsers::detect_closed_socket(proto::ExportUser& awaited) {
       get_time() < get_connected_time(awaited) + kClosedSocketLifetime &&
       !is_socket_open_at_peer(awaited.socket_id())) {
     awaited.clear_socket_id();
+    start_retry_timeout(awaited);
     on_change();
+  }
+}
+
+// A client connects as soon as it has closed its socket, and waits only after a failed attempt.
+void ExportUsers::start_retry_timeout(const proto::ExportUser& awaited) {
+  if (std::ranges::none_of(candidates_, [&](const auto& candidate) {
+        return has_same_host(awaited, *candidate.first);
+      })) {
+    retry_deadlines_[awaited.token()] = get_time() + kClientRetryTimeout;
   }
 }
 
@@ -121,8 +135,9 @@ void ExportUsers::adopt_connections(absl::FunctionRef<void()> import_connections
 }
 
 void ExportUsers::add_awaited_user(const proto::ExportUser& user, Instant now) {
-  if (candidates_.erase(&user) > 0) {
+  if (candidates_.contains(&user)) {
     replace_user(user);
+    candidates_.erase(&user);
   }
   awaited_users_.push_back(user);
   reconnection_deadline_ = now + kReconnectionTimeout;
@@ -135,7 +150,7 @@ void ExportUsers::fill_state(proto::GatewayState& state) const {
   // only one.
   std::vector<proto::ExportUser> awaited_users = awaited_users_;
   for (const auto& [user, has_mutated] : candidates_) {
-    erase_replaced_user(awaited_users, *user);
+    replace_awaited_user(awaited_users, *user, retry_deadlines_.contains(user->token()));
   }
   state.mutable_users()->Add(awaited_users.begin(), awaited_users.end());
 }
@@ -146,9 +161,14 @@ void ExportUsers::load_state(const proto::GatewayState& state, bool is_present_b
     return !is_present_boot && !user.is_remote();
   });
   for (proto::ExportUser& user : awaited_users_) {
-    if (!is_present_boot && user.has_connected_nanoseconds()) {
+    if (!user.has_connected_nanoseconds()) {
+      continue;
+    }
+    if (!is_present_boot) {
       set_connected_time(user, now - kClosedSocketLifetime);
     }
+    // Before any client can connect, so that none passes for an immediate reconnection.
+    user.socket_id().empty() ? start_retry_timeout(user) : detect_closed_socket(user);
   }
   reconnection_deadline_ = now + kReconnectionTimeout;
 }
@@ -169,11 +189,15 @@ void ExportUsers::refresh_connected_times(Instant now) {
 void ExportUsers::forget_absent_users(Instant now,
                                       const std::function<bool(uint32_t)>& is_process_running) {
   refresh_connected_times(now);
+  std::erase_if(retry_deadlines_, [&](const auto& entry) { return now >= entry.second; });
   for (proto::ExportUser& awaited : awaited_users_) {
     detect_closed_socket(awaited);
   }
   replace_reconnected_users();
   const auto is_absent = [&](const proto::ExportUser& user) {
+    if (user.is_replaced()) {
+      return !retry_deadlines_.contains(user.token());
+    }
     if (user.has_connected_nanoseconds()) {
       return now >= get_connected_time(user) + kClosedSocketLifetime + kReconnectionTimeout;
     }

@@ -18,6 +18,9 @@
 
 namespace steadydisk {
 
+// Above the longest interval between two of QEMU's connection attempts, which is 16 s.
+inline constexpr Duration kClientRetryTimeout = 20s;
+
 // Keeps an export in use from a gateway's restart until its client has reconnected, so that ending
 // it still needs --force. It refuses and delays no client, and no data depends on it.
 class ExportUsers {
@@ -33,6 +36,7 @@ class ExportUsers {
                                                           const ClientAddress& client);
   // A TCP connection has no identity, and any tool may open and read an export. So it replaces one
   // awaited user of its host only once it has mutated, and that user has closed its own connection.
+  // A user that closed it without opening another stays for kClientRetryTimeout in any case.
   // `user` is a result of add_connection().
   void record_first_mutation(const proto::ExportUser& user);
   // `import_connections` adds a predecessor's connections. Each stands only for its own user.
@@ -55,12 +59,16 @@ class ExportUsers {
   // Returns false if `user` can be the reconnection of no awaited user.
   bool replace_user(const proto::ExportUser& user);
   void detect_closed_socket(proto::ExportUser& awaited);
+  // Call when `awaited` is found to have closed its socket.
+  void start_retry_timeout(const proto::ExportUser& awaited);
   void refresh_connected_times(Instant now);
 
   std::list<proto::ExportUser> connected_users_;
   std::vector<proto::ExportUser> awaited_users_;
   // The TCP connections that may still replace an awaited user, and whether each has mutated.
   std::map<const proto::ExportUser*, bool> candidates_;
+  // The exports with a client that may be between two connection attempts.
+  std::map<ExportToken, Instant> retry_deadlines_;
   Instant reconnection_deadline_;
   Instant refresh_time_;  // Of the `connected_nanoseconds` in `connected_users_`.
   bool is_adopting_ = false;

@@ -101,10 +101,56 @@ TEST_F(TcpUserTest, WriterReplacesOnlyAUserThatHasClosedItsConnection) {
   EXPECT_EQ(count_users_after_write(), 0);
 }
 
-// The gateway gets the same input from a reconnection, so a fix needs an identity of the client.
 TEST_F(TcpUserTest, ClientThatHasYetToReconnectOutlastsAnotherWriterOfItsHost) {
   open_ids.clear();
   advance_time(1s);
+  ASSERT_EQ(users.get_awaited_users().size(), 1);
+  EXPECT_EQ(count_users_after_write(), 1);
+}
+
+TEST_F(TcpUserTest, CloseDuringTheOutageDelaysTheReplacementUntilTheRetryTimeout) {
+  open_ids.clear();
+  restart_gateway(nullptr);
+  EXPECT_EQ(count_users_after_write(), 1);
+  advance_time(kClientRetryTimeout - 1s);
+  EXPECT_EQ(users.get_awaited_users().size(), 1);
+  advance_time(1s);
+  EXPECT_THAT(users.get_awaited_users(), IsEmpty());
+}
+
+TEST_F(TcpUserTest, RestartRepeatsTheRetryTimeoutOfAReplacedUser) {
+  open_ids.clear();
+  restart_gateway(nullptr);
+  ASSERT_EQ(count_users_after_write(), 1);
+  now += 1h;
+  restart_gateway(nullptr);
+  advance_time(kClientRetryTimeout - 1s);
+  EXPECT_EQ(users.get_awaited_users().size(), 1);
+  advance_time(1s);
+  EXPECT_THAT(users.get_awaited_users(), IsEmpty());
+}
+
+TEST_F(TcpUserTest, ClientThatReconnectsBetweenRestartsCountsOnceAfterTheRetryTimeout) {
+  for (const bool is_writer : {true, false, true}) {
+    open_ids.clear();
+    restart_gateway(nullptr);
+    auto connection = connect_client("reconnection");
+    if (is_writer) {
+      users.record_first_mutation(*connection);
+    }
+    restart_gateway(std::move(connection));
+  }
+  open_ids.clear();
+  count_users_after_write();
+  advance_time(kClientRetryTimeout);
+  EXPECT_THAT(users.get_awaited_users(), IsEmpty());
+}
+
+// The gateway gets the same input from a reconnection, so a fix needs an identity of the client.
+TEST_F(TcpUserTest, ClientThatMissesItsRetriesOutlastsAnotherWriterOfItsHost) {
+  open_ids.clear();
+  advance_time(1s);
+  advance_time(kClientRetryTimeout);
   ASSERT_EQ(users.get_awaited_users().size(), 1);
   run_expected_failure([&] { EXPECT_EQ(count_users_after_write(), 1); });
 }
