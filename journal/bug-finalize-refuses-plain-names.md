@@ -15,3 +15,8 @@ on the same address, was wrong: it also failed in a private network namespace.
 
 **Cost.** The command takes one save of each state file longer. If it is interrupted, or a gateway exceeds `gateway_timeout`, the refusal
 can still happen, and `gateway forget-clients` ends it.
+
+**Failed attempt for that case.** The leader trusted a gateway that has a state file without marks, if the catalog had sent it none but those of the rise.
+`GatewayThatIsPausedThroughTheRiseRefusesNoPlainName`, an expected failure, then passed. But etcd from just after the rise and a state file from before it give the leader
+the same input, although exports have ended since. `StateFileFromBeforeTheRiseAdmitsNoFormerClientAfterAnEtcdRestore` showed that their plain names were then admitted, so a former client
+could replace newer data. The change was reverted.

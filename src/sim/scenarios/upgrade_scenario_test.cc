@@ -153,6 +153,34 @@ TEST_F(UpgradeScenarioTest, GatewayThatIsPausedThroughTheRiseRefusesNoPlainName)
   run_expected_failure([&] { EXPECT_FALSE(reply->exports(0).is_plain_name_refused()); });
 }
 
+// The last leader has the same catalog and gets the same registration as in the previous test.
+TEST_F(UpgradeScenarioTest, StateFileFromBeforeTheRiseAdmitsNoFormerClientAfterAnEtcdRestore) {
+  world.run_for(10s);
+  GatewayHost& gateway = get_gateway(1);
+  const std::string old_state = gateway.get_state_file().get_contents();
+  ASSERT_TRUE(execute_request("finalize_upgrade { forget_clients: true }"));
+  const SimulatedEtcd::Items backup = cluster.get_etcd().get_items();
+  const char* create_request = "create_volumes { names: 'new' size_bytes: 4194304 }";
+  const char* attach_request = "attach_volumes { names: 'new' gateway: 'gateway1' }";
+  ASSERT_TRUE(execute_request(create_request));
+  ASSERT_TRUE(execute_request(attach_request));
+  ASSERT_TRUE(execute_request("detach_volumes { names: 'new' force: true }"));
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'new' }"));
+  world.run_for(5s);
+  for (Host* host : cluster.get_hosts()) {
+    host->crash(CrashKind::kPowerLoss);
+  }
+  world.run_for(1s);
+  gateway.get_state_file().set_contents(old_state);
+  cluster.get_etcd().set_items(backup);
+  std::ranges::for_each(cluster.get_hosts(), &Host::start);
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  ASSERT_TRUE(execute_request(create_request));
+  const auto reply = execute_request(attach_request);
+  ASSERT_TRUE(reply);
+  EXPECT_TRUE(reply->exports(0).is_plain_name_refused());
+}
+
 TEST_F(UpgradeScenarioTest, NodeWithoutAManagerLearnsTheVersionFromItsPeers) {
   NodeHost& voter = *list_voters().back();
   volume = open_export("v");
