@@ -24,6 +24,6 @@ snapshot of its peers, and cannot be cloned (`RestoreDeletedPeerTest`). Withhold
 - If the peer is fenced and has a higher epoch, it is still in the group, or has left it. The volume must adopt the epoch in the first case,
   and must not in the second, or its next snapshots lack writes. Only the catalog has the membership.
 
-**Test.** `RestoreEvidenceTest.DeletedVolumeThatIsListedAgainStopsNoGroupPeer`.
+**Test.** `RestoreEvidenceTest.DeletedVolumeThatIsListedAgainStopsNoGroupPeer`. `DetachedPeerTest` has both open cases as expected failures.
 
 **Cost.** A live volume is detached if all its copies are silent and its gateway has also lost its state file.

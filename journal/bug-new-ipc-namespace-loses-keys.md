@@ -26,4 +26,15 @@ So volume keys must not be in the keyring themselves: other containers of that u
 other than root is also only 200 keys. That leaves the wrapping key, which would still fail in a new user namespace, and under Docker's default seccomp profile, which refuses `add_key`.
 It was not built. It would put wrapped keys on the gateway's disk, and needs a crash-safe replacement of the wrapping key, to end a stall that any manager ends.
 
+**Second attempt.** A prototype kept its keys in a file in `/dev/shm`, mapped and locked with `mlock`.
+
+| Step | Result |
+| --- | --- |
+| It is killed | `Unevictable` in `/proc/meminfo` falls by the file's 64 MiB, so the keys can be swapped during each outage. `SHM_LOCK` outlasts the process. |
+| A reader in a new IPC namespace | It reads the key, so the test would pass, but any process that shares `/dev/shm` gains access. |
+| A reader that also has a new `/dev/shm`, as after a container's restart | It finds no file. |
+
+So it would weaken the protection, and still fail in a container. Whatever outlives a container must come from outside it. A mount of `ramfs`, or of `tmpfs` with `noswap`,
+would be safe, but the operator must provide it, just like the IPC namespace that already works.
+
 **Test.** `test_gateway_restarts_in_a_new_ipc_namespace_without_a_manager`, an expected failure.
