@@ -14,7 +14,9 @@ from support.spares import wait_for_spares
 
 NODE_NAMES = ("node-0", "node-1", "node-2")
 EXPORT_COUNTS = {"version-1.tar.xz": 8, "version-2.tar.xz": 9, "version-2.1.tar.xz": 9,
-                 "version-4.tar.xz": 11}
+                 "version-4.tar.xz": 11, "version-5.tar.xz": 11}
+CLUSTER_VERSIONS = {"version-1.tar.xz": 2, "version-2.tar.xz": 2, "version-2.1.tar.xz": 2,
+                    "version-4.tar.xz": 4, "version-5.tar.xz": 5}
 
 pytestmark = pytest.mark.parametrize("archive_name", EXPORT_COUNTS)
 
@@ -67,7 +69,7 @@ def test_stored_cluster_opens_whole(archive_name, stored_cluster, tmp_path):
     cluster.run_command("volume", "attach", "clone", "--gateway", "gateway-0")
     verify_copies(cluster, images)
     upgrade = cluster.get_status()["upgrade"]
-    assert upgrade["cluster_version"] == (4 if archive_name == "version-4.tar.xz" else 2)
+    assert upgrade["cluster_version"] == CLUSTER_VERSIONS[archive_name]
     if upgrade["cluster_version"] < NEWEST_VERSION:
         cluster.finalize_upgrade()
         cluster.kill_processes(*cluster.get_pids())

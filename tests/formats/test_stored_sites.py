@@ -1,4 +1,4 @@
-"""The sites and the repository of release 0.3.0 open whole. Never regenerate their archive."""
+"""The stored sites and their repository open whole. Never regenerate a released archive."""
 
 import json
 import shutil
@@ -16,11 +16,14 @@ from support.cluster import Cluster
 
 BLOCK = b"n" * 4096
 
+# Every archive uses REPOSITORY_DIRECTORY, so their tests must not overlap.
+pytestmark = pytest.mark.xdist_group("stored_sites")
 
-@pytest.fixture
-def contents(tmp_path: Path) -> Iterator[Path]:
+
+@pytest.fixture(params=["sites-4.tar.xz", "sites-5.tar.xz"])
+def contents(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Path]:
     """The extracted archive. Its repository is also at the path that the catalogs store."""
-    with tarfile.open(Path(__file__).parent / "sites-4.tar.xz") as archive:
+    with tarfile.open(Path(__file__).parent / request.param) as archive:
         archive.extractall(tmp_path)
     with manage_repository_directory():
         shutil.copytree(tmp_path / "repository", REPOSITORY_DIRECTORY, dirs_exist_ok=True)
