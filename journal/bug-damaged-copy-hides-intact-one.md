@@ -21,5 +21,5 @@ learned that its base is damaged.
 - `verify` read only the newest backup if that was marked but intact again, and passed while the restore read a damaged older one. It now reads both.
 - Another cluster writes no mark, so each of its restores failed. A restore now continues with the previous backup in the same attempt.
 
-`AttemptTest.VerificationAndStandbyReadTheCopyThatARestoreReads` and `test_other_cluster_restores_the_intact_copy_of_a_snapshot` show them. A standby
-still avoids only the damage that the source has marked.
+`AttemptTest.VerificationAndStandbyReadTheCopyThatARestoreReads` and `test_other_cluster_restores_the_intact_copy_of_a_snapshot` show them. Every cluster
+has [since](bug-damage-found-by-another-cluster.md) written marks.

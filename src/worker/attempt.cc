@@ -142,24 +142,29 @@ void report_highest_job_numbers(Attempt& attempt) {
   }
 }
 
-// A prune's damage is evident from a listing, or has a mark. Another cluster's readers write
-// nothing.
+// A prune's damage is evident from a listing, or has a mark. Only a mark shows the damage to the
+// lineage's owner if another cluster has found it.
 void mark_damage(Attempt& attempt) {
   if (attempt.get_job().has_prune()) {
     return;
   }
   std::map<std::string, std::set<uint64_t>> numbers;  // By lineage.
   for (const std::string& id : attempt.result.damaged_backup_ids()) {
-    if (const auto [name, number] = split_backup_id(id);
-        is_cluster_lineage(name, attempt.assignment.cluster_id())) {
-      numbers[name].insert(number);
-    }
+    const auto [name, number] = split_backup_id(id);
+    numbers[name].insert(number);
   }
   for (const auto& [name, damaged_numbers] : numbers) {
     if (const Result<> marked = mark_damaged_backups(attempt.store, name, damaged_numbers);
         !marked) {
-      attempt.add_warning(
-          fmt::format("only the catalog records the damage: {}", marked.error().message));
+      const uint64_t cluster_id = attempt.assignment.cluster_id();
+      const bool is_owner = cluster_id == 0 || std::ranges::all_of(numbers, [&](const auto& entry) {
+                              return is_cluster_lineage(entry.first, cluster_id);
+                            });
+      attempt.add_warning(fmt::format("{}: {}",
+                                      is_owner ? "only the catalog records the damage"
+                                               : "cannot record the damage, so run `backup verify` "
+                                                 "on the cluster that wrote the backup",
+                                      marked.error().message));
       return;
     }
   }

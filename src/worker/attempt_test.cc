@@ -314,6 +314,44 @@ TEST_F(AttemptTest, RemovalOfALostBackupUsesTheReserve) {
   EXPECT_TRUE(lacks_prune_space(assignment_.repository(), store_));
 }
 
+TEST_F(AttemptTest, DamageThatAnotherClusterFindsIsNeitherCountedNorInherited) {
+  auto request = repository::make_request({lineage_, 4}, 0, 2);
+  request.header.snapshot.epoch = 4;
+  ASSERT_TRUE(write_image(store_, request, {}, {9, 4}));
+  store_.objects.at(format_object_key({{lineage_, 4}, repository::ObjectKind::kPack})).back() ^= 1;
+  assignment_.set_cluster_id(2);
+  ASSERT_NE(verify_volume().error(), "");
+  assignment_.set_cluster_id(1);
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2));
+
+  const auto start_increment = [&](uint64_t base_number) {
+    assignment_.clear_job();
+    assignment_.mutable_job()->mutable_backup();
+    proto::JobVolume& volume = *assignment_.mutable_job()->add_volumes();
+    volume.set_lineage(lineage_);
+    volume.set_base_snapshot("base");
+    volume.set_base_job_number(base_number);
+    return run_attempt();
+  };
+  // The verification has not seen the first of these.
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 20}, 4, 2), {9, 4}, {9, 5}));
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 30}, 0, 2), {}, {9, 6}));
+  next_job_number_ = 40;
+  for (const uint64_t number : {4, 20}) {
+    const proto::JobResult result = start_increment(number);
+    EXPECT_THAT(result.error(), HasSubstr("the next attempt is full"));
+    EXPECT_THAT(result.damaged_backup_ids(), ElementsAre(fmt::format("{}/{}", lineage_, number)));
+  }
+  EXPECT_EQ(start_increment(30).error(), "");
+}
+
+TEST_F(AttemptTest, ClusterThatCannotMarkDamageNamesTheRemedy) {
+  store_.objects.at(format_object_key({{lineage_, 3}, repository::ObjectKind::kPack})).back() ^= 1;
+  store_.max_object_count = 0;
+  assignment_.set_cluster_id(2);
+  EXPECT_THAT(verify_volume().warnings(), ElementsAre(HasSubstr("on the cluster that wrote")));
+}
+
 TEST_F(AttemptTest, VerificationSkipsNoBackupThatItsListingsOmit) {
   ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {}, 0));
   for (int complete_count = 0; complete_count < 3; ++complete_count) {

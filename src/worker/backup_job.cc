@@ -8,6 +8,7 @@
 #include "repository/group_commit.h"
 #include "worker/attempt.h"
 #include "worker/backup_index.h"
+#include "worker/damage_marks.h"
 #include "worker/lineage_index.h"
 #include "worker/stream_conversion.h"
 
@@ -172,6 +173,54 @@ void report_unusable_bases(Attempt& attempt, int first_index) {
   }
 }
 
+// Fails with kCorruption if the base is marked as damaged, or uses a pack of a marked backup.
+Result<> check_base_unmarked(repository::ObjectStore& store, const JobId& base) {
+  const Result<std::set<uint64_t>> numbers = list_damaged_backups(store, base.lineage);
+  if (!numbers || numbers->empty()) {
+    return numbers.map([](const auto&) {});
+  }
+  const auto is_marked = [&](const repository::PackReference& pack) {
+    return numbers->contains(pack.job_number);
+  };
+  return repository::Lineage::load_lineage(store, base.lineage)
+      .and_then([&](const auto& lineage) { return lineage.read_manifest(base.number); })
+      .and_then([&](const repository::Manifest& manifest) -> Result<> {
+        if (numbers->contains(base.number) ||
+            std::ranges::any_of(manifest.layers, [&](const repository::Layer& layer) {
+              return std::ranges::any_of(layer, is_marked);
+            })) {
+          return make_error(ErrorCode::kCorruption,
+                            "a job has found damage in backup={} or in one that it is based on",
+                            repository::format_job_id(base));
+        }
+        return {};
+      });
+}
+
+// The catalog lacks the damage that another cluster has found. It reports every unusable base, so
+// that a group does not need an attempt for each.
+Result<> check_bases_unmarked(Attempt& attempt) {
+  Result<> result;
+  for (const proto::JobVolume& volume : attempt.get_job().volumes()) {
+    const Result<> usable =
+        volume.base_snapshot().empty()
+            ? Result<>()
+            : check_base_unmarked(attempt.store, {volume.lineage(), volume.base_job_number()});
+    if (usable) {
+      continue;
+    }
+    if (usable.error().code == ErrorCode::kUnavailable) {
+      return tl::unexpected(usable.error());
+    }
+    // Storage that refuses the listing of the marks must still accept backups.
+    if (const Error error = handle_repository_error(attempt, volume, usable.error());
+        error.code == ErrorCode::kUnavailable) {
+      result = tl::unexpected(error);
+    }
+  }
+  return result;
+}
+
 Result<> index_lineages(Attempt& attempt) {
   Result<> result;
   for (const proto::JobVolume& volume : attempt.get_job().volumes()) {
@@ -234,6 +283,7 @@ Result<> back_up_volumes(Attempt& attempt) {
 Result<> run_backup(Attempt& attempt) {
   return index_lineages(attempt)
       .and_then([&] { return index_backups(attempt); })
+      .and_then([&] { return check_bases_unmarked(attempt); })
       .and_then([&] { return back_up_volumes(attempt); })
       .and_then([&] { return index_lineages(attempt); });
 }

@@ -9,7 +9,8 @@
 #include "repository/format/object_name.h"
 #include "repository/objects/object_store.h"
 
-// Keeps the catalog's record of a damaged backup through a catalog restore or `repository remove`:
+// Keeps the catalog's record of a damaged backup through a catalog restore or `repository remove`,
+// and reports the damage that another cluster has found:
 //   backups/LINEAGE/damaged-JOB
 // Release 0.3.0 ignores it. Every function blocks.
 namespace steadydisk::worker {

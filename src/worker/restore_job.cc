@@ -125,7 +125,7 @@ Result<> import_backup(Attempt& attempt, const backup::Environment& environment,
 
 }  // namespace
 
-// No mark records the damage that only another cluster has found, so this tries each copy.
+// No mark records the damage that this attempt finds, so it tries each copy.
 Result<> run_restore(Attempt& attempt) {
   Result<> result;
   while (true) {

@@ -7,6 +7,7 @@
 #include "repository/layer_reader.h"
 #include "repository/read_ahead_source.h"
 #include "worker/attempt.h"
+#include "worker/shared_damage.h"
 #include "worker/standby_source.h"
 #include "worker/stream_conversion.h"
 
@@ -71,7 +72,7 @@ class MemberUpdate {
     repository::LayerReader range_reader = reader;
     const Result<uint64_t> data_bytes = total_reader.count_data_bytes({0, block_count});
     if (!data_bytes) {
-      return tl::unexpected(data_bytes.error());
+      return tl::unexpected(record_damage(data_bytes.error()));
     }
     const auto& snapshots = job_.volumes(member_index_).snapshots();
     const auto count_range_bytes = [&](Interval bytes) {
@@ -86,8 +87,11 @@ class MemberUpdate {
         .count_range_bytes = count_range_bytes,
         .newest_snapshot = snapshots.empty() ? "" : snapshots.rbegin()->name()};
     const auto source = [&](backup::RecordVisitor visitor) {
-      repository::ReadAheadSource runs(reader);
-      return visit_records(runs, visitor);
+      const Result<> visited = [&] {
+        repository::ReadAheadSource runs(reader);  // It uses the store until its destruction.
+        return visit_records(runs, visitor);
+      }();
+      return visited.map_error([&](const Error& error) { return record_damage(error); });
     };
     return prepare_volume(environment, destination.volume)
         .and_then([&] { return backup::import_records(environment, header_, source, destination); })
@@ -95,6 +99,14 @@ class MemberUpdate {
   }
 
  private:
+  // The marks make the source's next backup full, so that the standby can continue.
+  Error record_damage(const Error& error) {
+    if (error.code == ErrorCode::kCorruption) {
+      report_shared_damage(attempt_, {{target_.id.lineage, error.message}});
+    }
+    return error;
+  }
+
   Result<> prepare_volume(const backup::Environment& environment, const std::string& name) const {
     const proto::StandbyJob::LocalVolume& local = job_.volumes(member_index_);
     Result<> result;

@@ -209,6 +209,21 @@ def test_other_cluster_restores_the_intact_copy_of_a_snapshot(repository: Reposi
     repository.assert_restores("first", image, shared_cluster)
 
 
+def test_damage_that_another_cluster_finds_makes_the_next_backup_full(
+        repository: Repository, shared_cluster: Cluster) -> None:
+    repository.write_range(0, MIB)
+    repository.take_snapshot("first")
+    repository.create_backup("first")
+    flip_byte(repository.list_files("pack")[0])
+    repository.add_to(shared_cluster)
+    assert_job_failure(shared_cluster.run_command(
+        "backup", "verify", "--repository", repository.name, check=False), "corrupt")
+    repository.write_range(0, BLOCK)
+    image = repository.take_snapshot("second")
+    assert repository.create_backup("second") == MIB
+    repository.assert_restores("second", image, shared_cluster)
+
+
 def test_verification_finds_inherited_damage_and_a_lost_manifest(repository):
     name = repository.name
 

@@ -500,6 +500,22 @@ def test_standby_follows_the_newest_volume_of_a_name_and_reports_its_successor(
                "the standby reports the new volume")
 
 
+def test_damage_that_a_standby_finds_makes_the_next_backup_full(sites: Sites) -> None:
+    sites.a.create_attached_volume("marked", 2 * MIB)
+    sites.a.write_export("marked", block := random.randbytes(BLOCK), MIB)
+    sites.create_backup("first", "marked")
+    pack, = (path for path in sites.directory.glob("offsite/lineages/*/*.pack")
+             if block in path.read_bytes())
+    pack.write_bytes(pack.read_bytes().replace(block, bytes(BLOCK)))
+    sites.b.run_command("standby", "create", "marked", *OFFSITE, "--max-lag", "2s", "--no-wait")
+    wait_until(lambda: "corrupt" in (sites.get_standby("marked")["last_error"] or ""),
+               "the import has found the damage")
+    back_up_marker(sites.a, "marked", "second", b"b")
+    sites.wait_for_snapshot("marked", "second")
+    promote_and_attach(sites.b, "marked")
+    assert sites.b.read_export("marked")[:MIB + BLOCK] == b"b" * MIB + block
+
+
 def test_demoted_volume_with_another_key_names_the_remedy(
         make_cluster: Callable[[str], Cluster], tmp_path: Path) -> None:
     sites = Sites(tmp_path, make_cluster("a"), make_cluster("b"), is_encrypted=True)
