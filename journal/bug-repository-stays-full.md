@@ -26,3 +26,11 @@ attempts stay until their lock ends.
   now removes its uncommitted members since the last prune, if the catalog has not recorded their success and a GET finds
   no commit. Older, locked and manual ones still expire with the keep count, or by name. Test:
   `AttemptTest.SchedulePrunesOnlyTheMembersOfItsFailedGroupBackups`.
+
+**Later findings**, by an independent tester (a model) of the operator's tools:
+
+- *A group's schedule never recovered in a bucket at its quota.* Its prune stopped at the first member, which was idle and so freed no pack. A prune now
+  continues with the other members if one lacks space. Test: `AttemptTest.MemberThatFreesNoSpaceBlocksNoOtherMemberInAFullBucket`.
+- *A directory's reserve was written again before a prune's next attempt could use it*, always by an idle member of the same group, and rarely by another job. From its second attempt on, a prune now
+  repeats its removal as soon as it has deleted the reserve. Another job can still win that shorter race, which costs an attempt. Test:
+  `AttemptTest.RetriedPruneUsesTheReserveThatAnIdleMemberWritesAgain`.

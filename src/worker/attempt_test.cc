@@ -314,6 +314,37 @@ TEST_F(AttemptTest, RemovalOfALostBackupUsesTheReserve) {
   EXPECT_TRUE(lacks_prune_space(assignment_.repository(), store_));
 }
 
+TEST_F(AttemptTest, MemberThatFreesNoSpaceBlocksNoOtherMemberInAFullBucket) {
+  ASSERT_TRUE(write_image(store_, repository::make_request({peer_, 4}, 0, 2), {}, {9, 4}));
+  store_.max_object_count = 0;
+  assign_prune(proto::JobAssignment::REMOVE);
+  assignment_.mutable_job()->add_volumes()->set_lineage(peer_);
+  (*assignment_.mutable_lineages())[peer_].add_removed_job_numbers(4);
+  get_state().add_removed_job_numbers(1);  // The next backup needs its packs.
+  EXPECT_EQ(get_job_status(run_attempt()).error().code, ErrorCode::kUnavailable);
+  EXPECT_FALSE(
+      store_.objects.contains(format_object_key({{peer_, 4}, repository::ObjectKind::kPack})));
+}
+
+TEST_F(AttemptTest, RetriedPruneUsesTheReserveThatAnIdleMemberWritesAgain) {
+  assignment_.mutable_repository()->set_url("file:///r");
+  ASSERT_TRUE(reserve_prune_space(assignment_.repository(), store_));
+  const size_t full_count = store_.objects.size();
+  store_.hook = [&] {
+    // The reserve has the size of several files.
+    store_.max_object_count = full_count + (store_.objects.contains("steadydisk-reserve") ? 0 : 2);
+    return Result<>();
+  };
+  assign_prune(proto::JobAssignment::REMOVE);
+  assignment_.mutable_job()->mutable_volumes(0)->set_lineage(peer_);
+  assignment_.mutable_job()->add_volumes()->set_lineage(lineage_);
+  get_state().add_removed_job_numbers(3);
+  EXPECT_EQ(get_job_status(run_attempt()).error().code, ErrorCode::kUnavailable);
+  assignment_.set_failure_count(1);
+  EXPECT_EQ(run_attempt().error(), "");
+  EXPECT_FALSE(store_.objects.contains(get_manifest_key(3)));
+}
+
 TEST_F(AttemptTest, DamageThatAnotherClusterFindsIsNeitherCountedNorInherited) {
   auto request = repository::make_request({lineage_, 4}, 0, 2);
   request.header.snapshot.epoch = 4;

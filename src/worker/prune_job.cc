@@ -3,6 +3,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "control/job_description.h"
@@ -346,9 +347,10 @@ struct Removal {
   ExpectedJobs listed_jobs;  // Of the selection, if this attempt has made it.
 };
 
-// Adds the group commits of the removed backups to `commit_ids`.
+// Adds the group commits of the removed backups to `commit_ids`. Sets `has_freed_space` if it fails
+// with kNoSpace, and the next attempt may succeed.
 Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Removal& removal,
-                      std::set<std::string>& commit_ids) {
+                      std::set<std::string>& commit_ids, bool& has_freed_space) {
   const Result<ExpectedJobs> expected = read_expected_jobs(attempt, volume);
   if (!expected) {
     return tl::unexpected(expected.error());
@@ -401,7 +403,12 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
     result = has_reserve ? result : remove_backups();
     if (!result && result.error().code == ErrorCode::kNoSpace &&
         free_prune_space(attempt, volume, removal.job_numbers, options)) {
-      result.error().code = ErrorCode::kUnavailable;
+      has_freed_space = true;
+      // Another job or member may write the reserve again before each further attempt.
+      if (has_reserve && is_directory(location) && attempt.assignment.failure_count() > 0 &&
+          remove_backups()) {
+        return {};
+      }
     }
     return result;
   }
@@ -512,10 +519,21 @@ Result<> run_prune(Attempt& attempt) {
     commit_prefixes.insert("");
     result = report_unknown_lineages(attempt);
   }
+  // A later member may free the space that an earlier one lacks.
+  Result<> space_status;
+  bool has_freed_space = false;
   for (int index = 0; result && index < volumes.size(); ++index) {
     result = attempt.report_progress(index, volumes.size(), 0, 1).and_then([&] {
-      return prune_volume(attempt, volumes[index], (*removals)[index], commit_prefixes);
+      return prune_volume(attempt, volumes[index], (*removals)[index], commit_prefixes,
+                          has_freed_space);
     });
+    if (!result && result.error().code == ErrorCode::kNoSpace) {
+      space_status = std::exchange(result, {});
+    }
+  }
+  if (result && !space_status) {
+    return tl::unexpected(Error{has_freed_space ? ErrorCode::kUnavailable : ErrorCode::kNoSpace,
+                                space_status.error().message});
   }
   for (const std::string& prefix : commit_prefixes) {
     if (result) {
