@@ -3,6 +3,7 @@
 **Found by** an independent tester (a model) of the operator's tools.
 
 **How it showed.** The second site's `verify` reported a corrupt backup. The first site wrote two more increments on it, and its keep count then removed the last intact backup.
+A standby also repeated the damaged copy of a snapshot without end, although an intact one existed.
 
 **Cause.** Only a lineage's owner wrote damage marks, a standby reported no damage at all, and only prunes and readers read the marks.
 
@@ -14,7 +15,8 @@ A false mark, as from a server that denies an existing object, costs a full back
 **Rejected.** A warning alone: a scheduled `verify` or a standby has no reader for it.
 
 **Tests.** `AttemptTest.DamageThatAnotherClusterFindsIsNeitherCountedNorInherited`, `ClusterThatCannotMarkDamageNamesTheRemedy`,
-`test_damage_that_another_cluster_finds_makes_the_next_backup_full` and `test_damage_that_a_standby_finds_makes_the_next_backup_full`.
+`test_damage_that_another_cluster_finds_makes_the_next_backup_full`, `test_damage_that_a_standby_finds_makes_the_next_backup_full` and
+`test_standby_imports_the_intact_copy_of_a_snapshot`.
 
 **Cost and limits.** An increment makes one more listing for each volume. With marks, it lists the lineage and reads the base's manifest once more. A standby's failing import reads the volume's manifests.
-A cluster without write access cannot leave a mark, so its job warns and names the remedy. Workers of 0.3.0 neither write nor read marks.
+A cluster without write access cannot leave a mark, so its job warns and names the remedy. A standby's warning is only in its worker's log, and it keeps failing on that copy. Workers of 0.3.0 neither write nor read marks.

@@ -516,6 +516,20 @@ def test_damage_that_a_standby_finds_makes_the_next_backup_full(sites: Sites) ->
     assert sites.b.read_export("marked")[:MIB + BLOCK] == b"b" * MIB + block
 
 
+def test_standby_imports_the_intact_copy_of_a_snapshot(sites: Sites) -> None:
+    sites.a.create_attached_volume("copied", MIB)
+    sites.a.write_export("copied", contents := random.randbytes(MIB))
+    sites.create_backup("first", "copied")
+    intact_packs = set(sites.directory.glob("offsite/lineages/*/*.pack"))
+    sites.a.run_command("backup", "create", "copied@first", "--full", *OFFSITE)
+    pack, = set(sites.directory.glob("offsite/lineages/*/*.pack")) - intact_packs
+    pack.write_bytes(pack.read_bytes().replace(contents[:BLOCK], bytes(BLOCK)))
+    sites.b.run_command("standby", "create", "copied", *OFFSITE, "--max-lag", "2s", "--no-wait")
+    sites.wait_for_snapshot("copied", "first")
+    promote_and_attach(sites.b, "copied")
+    assert sites.b.read_export("copied") == contents
+
+
 def test_demoted_volume_with_another_key_names_the_remedy(
         make_cluster: Callable[[str], Cluster], tmp_path: Path) -> None:
     sites = Sites(tmp_path, make_cluster("a"), make_cluster("b"), is_encrypted=True)
