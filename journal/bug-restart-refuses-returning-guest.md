@@ -28,4 +28,5 @@ predecessor zeroes a region's id before it transfers the connection. It writes n
 **Limits.** The names stay unclean if both processes die, or if the reload fails after a transfer. No test covers the zeroing before a transfer.
 
 The file was at first readable by all, which a test of permissions found. The next version replaced it durably, and an independent tester (a model) showed that a failed reload
-then stalled writes for 0.9 s on a slow system disk. It is now private and not synchronized. Only that tester's timed script shows the stall, so no test here does.
+then stalled writes for 0.9 s on a slow system disk. It is now private and not synchronized.
+`test_failed_reload_delays_no_write_while_fsync_hangs` makes the gateway's `fsync` hang, and fails with the durable version.

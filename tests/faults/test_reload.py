@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Callable, Iterator, Union
 
 import nbd
@@ -25,7 +26,7 @@ from faults.injector import pause_processes
 from faults.vhost_user_connection import VhostUserConnection
 from known_issues.expectations import STALL_SECONDS, expect_replies
 from support.cluster import (BINARY, MIB, TIMEOUT_SECONDS, Cluster, assert_failure,
-                             connect_new_client, run_steadydisk, wait_until)
+                             connect_new_client, run_program, run_steadydisk, wait_until)
 from support.nbd_client import NbdClient
 from support.relay import Relay
 from support.stepped_reload import SteppedReload
@@ -34,6 +35,17 @@ from support.tls import TlsCluster
 VOLUME_BYTES = 2 * MIB
 SLOT_BYTES = 128 << 10
 QUEUE_DEPTH = 8
+HANGING_FSYNC_SOURCE = """
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int synchronize_file(long call_number, int descriptor) {
+  while (access(HANG_PATH, F_OK) == 0) usleep(10000);
+  return syscall(call_number, descriptor);
+}
+extern "C" int fsync(int descriptor) { return synchronize_file(SYS_fsync, descriptor); }
+extern "C" int fdatasync(int descriptor) { return synchronize_file(SYS_fdatasync, descriptor); }
+"""
 
 
 class Client:
@@ -331,6 +343,34 @@ def test_idle_clients_stay_users_after_a_failed_reload(cluster: Cluster) -> None
     cluster.wait_until_healthy()
     for client in clients:
         assert_failure(cluster.run_command("volume", "detach", client.name, check=False), "in use")
+
+
+def test_failed_reload_delays_no_write_while_fsync_hangs(
+        cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    hang_path = tmp_path / "hang"
+    (tmp_path / "fsync.cc").write_text(HANGING_FSYNC_SOURCE)
+    run_program("g++", "-shared", "-fPIC", f'-DHANG_PATH="{hang_path}"', "-o",
+                tmp_path / "fsync.so", tmp_path / "fsync.cc")
+    cluster.kill_processes("gateway-0")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(tmp_path / "fsync.so"))
+        cluster.start_process("gateway-0")
+    assert "fsync.so" in Path(f"/proc/{cluster.get_pids()['gateway-0']}/maps").read_text()
+    cluster.create_attached_volume("disk", MIB)
+    client = NbdClient(cluster, "disk")
+    client.write_range(b"a" * BLOCK_SIZE)
+    stamp_path = cluster.directory / "gateway-0/process.stamp"
+    stamp = stamp_path.read_text()
+
+    reload = SteppedReload(cluster)
+    reload.run_until("ready")
+    assert stamp_path.read_text() != stamp
+    hang_path.touch()
+    reload.signal_process("successor", signal.SIGKILL)
+    assert reload.finish_reload() != ""
+    wait_until(lambda: stamp_path.read_text() == stamp, "the gateway has restored its stamp")
+    client.write_range(b"b" * BLOCK_SIZE)
+    hang_path.unlink()
 
 
 def start_tcp_successor(secure: TlsCluster) -> None:
