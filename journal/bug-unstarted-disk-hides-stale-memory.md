@@ -21,15 +21,16 @@ those disks has started, or is known to be unused:
 | Other option | Verdict |
 | --- | --- |
 | Wait for the volumes that `volume migrate` has named | They can belong to several guests, or to NBD clients, which would stall this one. |
-| Mark each ring that is not the last to stop | It misses a source of release 0.3.0, and an outdated mark stalls a healthy guest. |
+| Mark each ring that is not the last to stop | It misses a source of release 0.3.0, and an outdated mark stalls a healthy guest. The second fix below adds it. |
 
-**Test.** `UnstartedDiskTest`. No test uses a real QEMU with two disks for it.
+**Test.** `UnstartedDiskTest`.
 
 **Cost and limits.** A disk that cannot start now stalls the migrated guest's other disks until it is detached. A guest with an unused disk waits
-5 s if the destination's gateway has restarted before it resumes. A disk on another gateway is still unknown until it starts, and
-`GuestWaitsForADiskOnAnotherGateway` is an expected failure.
+5 s if the destination's gateway has restarted before it resumes.
 
-## A disk on another gateway (open)
+## A disk that the destination's gateway does not know
+
+Three paths remained: the unstarted disk is on another gateway, or is detached, or QEMU hangs for 5 s between two starts on a connection without a channel.
 
 **No rule within one destination gateway can fix it.** Take a guest with disk A on that gateway, and a guest that also has the unstarted disk B on another.
 A's ring has no flag in either, and A's messages are the same, since vhost-user lists no other devices. QEMU passes the memory files only at a start, so B's gateway
@@ -41,5 +42,29 @@ So a fix needs another source of B's existence, which outlives B's gateway.
 | --- | --- |
 | At `GET_CONFIG`, each gateway locks a byte of QEMU's `/proc/PID/stat` | Tried as a prototype of the locking alone. A second process saw the lock. It saw none through its own mount of `/proc`, as in a container, and none after the holder's death. That death is a main reason why B does not start. |
 | A file for each QEMU in a directory of the host | Not built. Gateways have no common directory, and can differ in user and in PID namespace. It needs a setting, and so fixes no default. |
-| The manager relays each attachment's owner | Not built. It is the remaining candidate. The reply to `GET_CONFIG` would wait for a manager, and so would every migrated guest's first request, also with one gateway. |
-| The source marks A's ring | Rejected above. |
+| The manager relays each attachment's owner | Not built. It misses the detached disk and the hanging QEMU. The reply to `GET_CONFIG` would wait for a manager, and so would every migrated guest's first request, also with one gateway. |
+| Refuse a guest whose disks are on two gateways | Not built. It needs the same knowledge, and misses the other two paths. |
+| The source marks A's ring | Chosen, beside the first fix. That one still covers an older source. |
+
+**Fix.** QEMU reads the shared dirty log for the last time when the last device stops. So that device's ring decides for the whole guest.
+
+1. At `SET_LOG_BASE`, a device locks one byte of the dirty log's file. These locks mirror QEMU's reference count. They outlive a gateway, and end with the log, so an
+   aborted migration leaves none. Locks in the memory files would have outlived a disk that was removed while its gateway was down.
+2. At its stop, the device releases its lock, and writes `kNotLast` to its ring's flags if another lock exists, and else `kLast`. The atomic reply now zeroes only the
+   byte of the recovery flag. A ring loses its stop order when it is served again, and keeps it through another migration until then.
+3. At the destination, a `kNotLast` ring takes a permanent lock in the memory files, as a flagged one does. No device is admitted until a last device has taken its own.
+
+A ring with a history and no stop order also counts as the last device. Otherwise a healthy guest would stall if its last disk had resumed at the source, and the gateway had died
+before the other did. The stop order needs cluster version 5, since a destination of release 0.3.0 takes no lock for the last device.
+
+**Test.** `StopOrderTest` has a case for each path, and those three failed without the fix. So did `test_migrated_guest_waits_for_its_last_disk_on_another_gateway`,
+with a real QEMU and four gateways.
+
+**Cost.** An intact guest now also waits if its last disk cannot start at the destination, and a detach of that disk or a reset of the guest no longer ends the wait.
+It cannot be told from a stale one. A guest also waits for a disk whose gateway died in the migration, if the guest stopped using that disk before it reconnected, and
+another gateway kept the log in use.
+
+**Still open.** Disk A has had no gateway since before the migration, and disk B loses its own during it. Nothing has written to A's ring since the logging began, so
+it equals the ring of a guest without B, which must be served. Only a record in every running ring of a guest with several disks could differ. The sole free field
+is the flags, and a driver that compares that whole field would omit its kicks for good. B's gateway cannot write to A's ring either, which the guest may have
+freed. `UnstartedDiskTest.GuestWaitsForADiskOnAnotherGateway` has such a ring, and is an expected failure.

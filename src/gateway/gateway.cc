@@ -64,6 +64,9 @@ class ManagedGateway final : public Gateway {
     controller_->save_state(std::move(on_saved));
     return true;
   }
+  FormatVersion get_cluster_version() const override {
+    return runtime_.versions.get_cluster_version();
+  }
   void export_ended_uses(const std::vector<ExportToken>& tokens) override {
     controller_->get_exports().get_plain_names().export_ended_uses(tokens);
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/client_address.h"
+#include "base/version.h"
 #include "volume/block_device.h"
 #include "volume/change_source.h"
 #include "volume/export_lease.h"
@@ -50,6 +51,7 @@ class VolumeDirectory {
   // Calls `on_saved` from the event loop, once the directory has tried to store its present users.
   // Returns false instead if it stores none.
   virtual bool save_users(Callback<> /*on_saved*/) { return false; }
+  virtual FormatVersion get_cluster_version() const { return kNewestVersion; }
 
   // A reload moves a connection that has used the plain names of these exports, and whose own has
   // ended. The predecessor calls the first, and records a clean end. The successor calls the

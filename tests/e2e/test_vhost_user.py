@@ -236,6 +236,62 @@ def test_guest_that_migrates_without_its_gateway_cannot_write(
     assert cluster.query_json("volume", "show", "disk")["standby_gateway"] == "gateway-1"
 
 
+def start_guest_with_disks(stack: contextlib.ExitStack, image: GuestImage, paths: list[str],
+                           is_incoming: bool = False) -> Guest:
+    options = [option for index, path in enumerate(paths) for option in (
+        "-chardev", f"socket,id=disk{index},path={path},reconnect=1",
+        "-device", f"vhost-user-blk-pci,chardev=disk{index}")]
+    return stack.enter_context(contextlib.closing(
+        Guest(image, "", [], is_incoming, ["-smp", "2", *MEMORY_OPTIONS, *options])))
+
+
+@pytest.mark.parametrize("is_source_killed", [False, True])
+def test_migrated_guest_waits_for_its_last_disk_on_another_gateway(
+        make_cluster: Callable[[], Cluster], image: GuestImage, is_source_killed: bool) -> None:
+    """QEMU stops its last device first, so `early` stops before `late`."""
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=3, gateways=4, capacity="64MiB")
+    volumes = []
+    for name, gateway, standby in [("late", "gateway-0", "gateway-1"),
+                                   ("early", "gateway-2", "gateway-3")]:
+        cluster.run_command("volume", "create", name, "--size", MIB)
+        cluster.run_command("volume", "attach", name, "--gateway", gateway)
+        volumes += cluster.query_json("volume", "migrate", name, "--to", standby)
+    with contextlib.ExitStack() as stack:
+        source = start_guest_with_disks(
+            stack, image, [volume["vhost_user_socket"] for volume in volumes])
+        destination = start_guest_with_disks(
+            stack, image, [volume["standby_vhost_user_socket"] for volume in volumes], True)
+        cluster.kill_processes("gateway-1")
+        source.execute_monitor_command("migrate-set-parameters", {"max-bandwidth": 1 << 16})
+        source.execute_monitor_command("migrate", {"uri": destination.migration_uri})
+        wait_until(lambda: source.get_migration_status() == "active", "the logging has begun")
+        if is_source_killed:
+            source.run_command("dd if=/dev/vda of=/dev/null count=1 iflag=direct")
+            cluster.kill_processes("gateway-0")
+        source.execute_monitor_command("migrate-set-parameters", {"max-bandwidth": 1 << 32})
+        wait_until(lambda: destination.execute_monitor_command("query-status")["running"],
+                   "the destination has resumed the guest")
+
+        def is_written() -> bool:
+            return "done" in destination.run_command("ls /")
+
+        def is_stalled(text: str) -> bool:
+            return any("volume early is stalled" in cause and text in cause
+                       for cause in cluster.get_status()["causes"])
+
+        destination.run_command("(yes | dd of=/dev/vdb count=1 oflag=direct && touch /done &)")
+        wait_until(lambda: is_written() or is_stalled("another disk"), "the write ends or waits")
+        assert not is_written()
+        cluster.start_process("gateway-1")
+        wait_until(lambda: not get_chardev_name(destination).startswith("disconnected"),
+                   "QEMU reconnects")
+        destination.execute_monitor_command("stop")
+        destination.execute_monitor_command("cont")
+        wait_until(lambda: is_written() or is_stalled("restart the guest"), "the wait ends")
+        assert is_written() != is_source_killed
+
+
 def migrate_guest(cluster: Cluster, source: Guest, start_guest: StartGuest) -> Guest:
     """Returns the destination on gateway-1, which is running."""
     (volume,) = cluster.query_json("volume", "migrate", "disk", "--to", "gateway-1")

@@ -220,9 +220,8 @@ TEST_F(MigrationCheckTest, GuestWaitsForAGatewayThatHasOnlyReadTheMemoryTable) {
   run_until([&] { return !volume.requests.empty(); });
 }
 
-// The destination of a migrated guest, which has created a device for each of two attachments of
-// one gateway. The first disk's ring has a history, and a write.
-class UnstartedDiskTest : public ServerFixture {
+// A gateway with two attachments.
+class TwoDiskFixture : public ServerFixture {
  protected:
   class TwoVolumes final : public VolumeDirectory {
    public:
@@ -234,6 +233,7 @@ class UnstartedDiskTest : public ServerFixture {
     Result<std::unique_ptr<Volume>> open_volume(const std::string& name) override {
       return (get_plain_name(name) == "second" ? second : first_).open_volume(name);
     }
+    FormatVersion get_cluster_version() const override { return first_.cluster_version; }
 
     FakeDirectory second;
 
@@ -241,21 +241,7 @@ class UnstartedDiskTest : public ServerFixture {
     FakeDirectory& first_;
   };
 
-  UnstartedDiskTest() {
-    client = make_client(
-        {.data_bytes = kDataBytes, .extra_protocol_features = kReplyAckProtocolFeature});
-    connect_client(*client);
-    answer_barriers();
-    execute_request({.data = {0, 512}});
-    STEADYDISK_CHECK(client->stop_queues());
-    client->discard_inflight_region();
-    submit_requests(kWrite, {3});
-    restart_gateway();
-    second_client = make_client({.data_bytes = kDataBytes / 2, .memory = client->share_memory()});
-    STEADYDISK_CHECK(second_client->connect_socket(get_path("second")) &&
-                     second_client->read_config());
-  }
-  ~UnstartedDiskTest() override { server.reset(); }
+  ~TwoDiskFixture() override { server.reset(); }
 
   void restart_gateway() {
     server.emplace(*loop, volumes, socket_directory);
@@ -286,8 +272,48 @@ class UnstartedDiskTest : public ServerFixture {
     EXPECT_THAT(list_pending_slots(), ElementsAre(3));
   }
 
+  void detach_second_volume() {
+    volume.on_attachment_change({append_export_token("second", volumes.second.token), false});
+  }
+  // Creates the second device there.
+  void move_second_volume_to_other_gateway() {
+    second_client->close_socket();
+    detach_second_volume();
+    const std::string directory = socket_directory + "/other";
+    std::filesystem::create_directory(directory);
+    other_server.emplace(*loop, volumes.second, directory);
+    volumes.second.on_attachment_change(
+        {append_export_token("second", volumes.second.token), true});
+    other_path = make_vhost_user_path(directory, "second");
+    run_until([&] { return second_client->connect_socket(other_path).has_value(); });
+    ASSERT_TRUE(second_client->read_config());
+    second_client->close_socket();
+  }
+
   TwoVolumes volumes{volume};
+  std::optional<Server> other_server;
+  std::string other_path;
   std::unique_ptr<Client> second_client;
+};
+
+// The destination of a migrated guest, which has created a device for each attachment. The first
+// disk's ring has a history and a write, but no stop order.
+class UnstartedDiskTest : public TwoDiskFixture {
+ protected:
+  UnstartedDiskTest() {
+    client = make_client(
+        {.data_bytes = kDataBytes, .extra_protocol_features = kReplyAckProtocolFeature});
+    connect_client(*client);
+    answer_barriers();
+    execute_request({.data = {0, 512}});
+    STEADYDISK_CHECK(client->stop_queues());
+    client->discard_inflight_region();
+    submit_requests(kWrite, {3});
+    restart_gateway();
+    second_client = make_client({.data_bytes = kDataBytes / 2, .memory = client->share_memory()});
+    STEADYDISK_CHECK(second_client->connect_socket(get_path("second")) &&
+                     second_client->read_config());
+  }
 };
 
 TEST_F(UnstartedDiskTest, GuestWaitsForADiskWhoseStartHasFailed) {
@@ -308,28 +334,166 @@ TEST_F(UnstartedDiskTest, DiskThatTheGuestDoesNotUseDelaysNoOther) {
 TEST_F(UnstartedDiskTest, DetachOfTheMissingDiskEndsTheWait) {
   second_client->close_socket();
   connect_client(*client);
-  volume.on_attachment_change({append_export_token("second", volumes.second.token), false});
+  detach_second_volume();
   expect_service();
 }
 
 TEST_F(UnstartedDiskTest, GuestWaitsForADiskOnAnotherGateway) {
-  const std::string name = append_export_token("second", volumes.second.token);
-  second_client->close_socket();
-  volume.on_attachment_change({name, false});
-  const std::string directory = socket_directory + "/other";
-  std::filesystem::create_directory(directory);
-  const Server other_server(*loop, volumes.second, directory);
-  volumes.second.on_attachment_change({name, true});
-  run_until([&] {
-    return second_client->connect_socket(make_vhost_user_path(directory, "second")).has_value();
-  });
-  ASSERT_TRUE(second_client->read_config());
-  second_client->close_socket();
-
+  move_second_volume_to_other_gateway();
   connect_client(*client);
   answer_barriers();
   run_loop();
   run_expected_failure([&] { EXPECT_THAT(list_pending_slots(), IsEmpty()); });
+}
+
+// The source of a migration, whose two disks share a dirty log. The first has a history.
+class StopOrderTest : public TwoDiskFixture {
+ protected:
+  StopOrderTest() {
+    restart_gateway();
+    client = make_client(
+        {.data_bytes = kDataBytes, .extra_protocol_features = kReplyAckProtocolFeature});
+    second_client = make_client({.data_bytes = kDataBytes / 2, .memory = client->share_memory()});
+    STEADYDISK_CHECK(second_client->connect_socket(get_path("second")) &&
+                     second_client->read_config() && second_client->start_queues());
+    connect_client(*client);
+    answer_barriers();
+    execute_request({.data = {0, 512}});
+  }
+
+  void start_logging() {
+    ASSERT_TRUE(client->create_dirty_log());
+    second_client->set_dirty_log(client->share_dirty_log());
+    ASSERT_TRUE(second_client->start_queues() && client->start_queues());
+    run_loop();
+  }
+  // The gateway dies, and the destination has a write in its first disk's ring.
+  void load_guest_at_destination() {
+    restart_gateway();
+    for (Client* device : {client.get(), second_client.get()}) {
+      device->discard_inflight_region();
+      device->set_dirty_log(nullptr);
+    }
+    submit_requests(kWrite, {3});
+  }
+  void migrate_with_death_between_stops() {
+    start_logging();
+    ASSERT_TRUE(client->stop_queues());
+    load_guest_at_destination();
+  }
+  void migrate_without_failure() {
+    start_logging();
+    ASSERT_TRUE(client->stop_queues() && second_client->stop_queues());
+    load_guest_at_destination();
+  }
+  void start_first_disk_and_expect_wait() {
+    connect_client(*client);
+    answer_barriers();
+    EXPECT_THAT(list_pending_slots(), IsEmpty());
+  }
+  uint16_t load_used_flags(Client& device) {
+    return load_shared<uint16_t>(get_pointer(device.get_queue().get_addresses().used_user_address));
+  }
+};
+
+TEST_F(StopOrderTest, StaleGuestWaitsForADiskOnAnotherGateway) {
+  migrate_with_death_between_stops();
+  move_second_volume_to_other_gateway();
+  start_first_disk_and_expect_wait();
+  ASSERT_TRUE(second_client->connect_socket(other_path) && second_client->start_queues());
+  run_until([&] { return !volume.stall_cause.empty() || !volume.requests.empty(); });
+  EXPECT_THAT(list_pending_slots(), IsEmpty());
+  EXPECT_THAT(volume.stall_cause, HasSubstr("restart the guest"));
+}
+
+TEST_F(StopOrderTest, StaleGuestIsNotServedAfterTheDetachOfItsMissingDisk) {
+  migrate_with_death_between_stops();
+  detach_second_volume();
+  start_first_disk_and_expect_wait();
+
+  ASSERT_TRUE(client->stop_queues());
+  client->reset_device();
+  submit_requests(kWrite, {4});
+  start_first_disk_and_expect_wait();
+}
+
+// After the restart of the destination's gateway, QEMU has no channel for a barrier.
+TEST_F(StopOrderTest, StaleGuestIsNotServedWhileQemuHangsBetweenTwoStarts) {
+  migrate_with_death_between_stops();
+  ASSERT_TRUE(second_client->connect_socket(get_path("second")));
+  ASSERT_TRUE(client->connect_socket(get_path()));
+  ASSERT_TRUE(client->send_request(MessageType::kSetProtocolFeatures,
+                                   get_object_bytes(kInflightProtocolFeature)));
+  ASSERT_TRUE(client->start_queues());
+  run_until([&] { return !volume.stall_cause.empty() || !volume.requests.empty(); });
+  EXPECT_THAT(list_pending_slots(), IsEmpty());
+  EXPECT_THAT(volume.stall_cause, HasSubstr("waits for QEMU or for another disk"));
+}
+
+TEST_F(StopOrderTest, IntactGuestIsServedOnceItsLastDiskHasStarted) {
+  migrate_without_failure();
+  move_second_volume_to_other_gateway();
+  start_first_disk_and_expect_wait();
+  ASSERT_TRUE(second_client->connect_socket(other_path) && second_client->start_queues());
+  expect_service();
+  EXPECT_EQ(load_used_flags(*client), 0);
+}
+
+TEST_F(StopOrderTest, EvidenceOfTheLastDiskOutlivesItsGateway) {
+  migrate_without_failure();
+  move_second_volume_to_other_gateway();
+  ASSERT_TRUE(second_client->connect_socket(other_path) && second_client->start_queues());
+  run_until([&] { return load_used_flags(*second_client) == 0; });
+  other_server.reset();
+  connect_client(*client);
+  expect_service();
+}
+
+TEST_F(StopOrderTest, LastDiskDoesNotWaitForAnEarlierOne) {
+  start_logging();
+  ASSERT_TRUE(second_client->stop_queues() && client->stop_queues());
+  load_guest_at_destination();
+  detach_second_volume();
+  connect_client(*client);
+  expect_service();
+}
+
+TEST_F(StopOrderTest, SourceResumesWithoutItsLastDisk) {
+  start_logging();
+  ASSERT_TRUE(client->stop_queues() && second_client->stop_queues());
+  client->set_dirty_log(nullptr);
+  submit_requests(kWrite, {3});
+  ASSERT_TRUE(client->start_queues());
+  expect_service();
+  EXPECT_EQ(load_used_flags(*client), 0);
+}
+
+TEST_F(StopOrderTest, LastDiskThatHasResumedAtTheSourceEndsTheWait) {
+  start_logging();
+  ASSERT_TRUE(second_client->stop_queues() && client->stop_queues());
+  client->set_dirty_log(nullptr);
+  ASSERT_TRUE(client->start_queues());
+  run_loop();
+  load_guest_at_destination();
+  ASSERT_TRUE(second_client->connect_socket(get_path("second")) && second_client->start_queues());
+  connect_client(*client);
+  expect_service();
+}
+
+TEST_F(StopOrderTest, WaitingGuestKeepsItsStopOrderInAnotherMigration) {
+  migrate_with_death_between_stops();
+  detach_second_volume();
+  start_first_disk_and_expect_wait();
+  ASSERT_TRUE(client->stop_queues() && client->create_dirty_log() && client->start_queues() &&
+              client->stop_queues());
+  EXPECT_EQ(load_used_flags(*client), static_cast<uint16_t>(StopOrder::kNotLast));
+}
+
+TEST_F(StopOrderTest, RingsHaveNoStopOrderBelowClusterVersion5) {
+  volume.cluster_version = kRelease03Version;
+  migrate_without_failure();
+  EXPECT_EQ(load_used_flags(*client), 0);
+  EXPECT_EQ(load_used_flags(*second_client), 0);
 }
 
 // A signal can end a process at any boundary of a system call.

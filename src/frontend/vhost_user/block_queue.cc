@@ -94,8 +94,9 @@ BlockQueue::ClosedRing BlockQueue::close_ring() {
   }
   const bool has_logging_flag = open_ring() && virtqueue_->get_ring().needs_recovery() &&
                                 !virtqueue_->has_reordered_completions();
-  return {virtqueue_->get_used_index(),
-          has_logging_flag ? virtqueue_->get_ring().get_used_flags() : std::span<std::byte>()};
+  return {virtqueue_->get_used_index(), has_logging_flag
+                                            ? virtqueue_->get_ring().get_recovery_flag_byte()
+                                            : std::span<std::byte>()};
 }
 
 size_t BlockQueue::run_step() {

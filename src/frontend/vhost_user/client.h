@@ -55,6 +55,9 @@ class Client {
   const SharedMapping& get_inflight_region() const { return *inflight_region_; }
   // Takes effect at the next start_queues(), which may be repeated while the queues run.
   Result<std::span<std::byte>> create_dirty_log();
+  // The devices of a guest share one log. Null ends the logging at the next start_queues().
+  const MappingPointer& share_dirty_log() const { return dirty_log_; }
+  void set_dirty_log(MappingPointer log) { dirty_log_ = std::move(log); }
 
   // Awaits a reply only for a type that always has one.
   Result<Message> send_request(MessageType type, std::span<const std::byte> payload = {},

@@ -43,6 +43,8 @@ class DeviceSettings {
   uint64_t get_protocol_features() const { return protocol_features_; }
   const SharedDescriptor& get_back_end_channel() const { return back_end_channel_; }
   const std::optional<InflightRegion>& get_inflight_region() const { return inflight_region_; }
+  // Null unless the front end has set one. It may precede the logging.
+  const MappingPointer& get_dirty_log() const { return dirty_log_; }
   uint32_t get_queue_count() const { return queues_.size(); }
   // `is_enabled` is false unless the queue has all that it needs to take requests.
   Result<QueueSettings> make_queue_settings(uint32_t queue_index) const;

@@ -6,6 +6,7 @@
 #include <array>
 #include <set>
 
+#include "base/version.h"
 #include "reload/lease_transfer.h"
 #include "uring/peer_process.h"
 
@@ -252,6 +253,10 @@ Result<> Session::handle_message(Message& message) {
     if (Result<> begun = begin_migration_check(); !begun) {
       return begun;
     }
+  } else if (type == kSetLogBase && is_stop_order_enabled()) {
+    if (Result<> locked = lock_dirty_log(*settings_.get_dirty_log(), get_device_token()); !locked) {
+      return locked;
+    }
   } else if (type == kAddMemoryRegion && !migration_check_) {
     // QEMU replaces a region by removing it first, which may have halted the queues.
     set_halt_cause("");
@@ -419,6 +424,37 @@ void Session::flag_unserved_ring(uint32_t index, const QueueSettings& settings) 
   }
 }
 
+// A destination of release 0.3.0 would not report the last device to another gateway.
+bool Session::is_stop_order_enabled() const {
+  return context_.directory.get_cluster_version() > kRelease03Version;
+}
+
+// It is the same on each connection of a started device, also after the end of its attachment.
+ExportToken Session::get_device_token() const {
+  const std::optional<InflightRegion>& region = settings_.get_inflight_region();
+  return region ? region->get_token() : export_ ? export_->get_token() : 0;
+}
+
+// A ring that is not the last to stop loses its flag, although QEMU can still drop the dirty log.
+// Its stop order makes the destination wait for the last device, wherever that one is served.
+Result<> Session::record_stop_order(uint32_t index, bool was_started) {
+  const MappingPointer& dirty_log = settings_.get_dirty_log();
+  if (!dirty_log) {
+    return {};
+  }
+  return unlock_dirty_log(*dirty_log, get_device_token()).map([&](StopOrder order) {
+    const Result<QueueSettings> queue = settings_.make_queue_settings(index);
+    if (!was_started || !is_stop_order_enabled() || !queue || !queue->memory->is_logging()) {
+      return;
+    }
+    // A ring that has not been served since its previous stop keeps that order.
+    if (auto ring = SplitRing::map_ring(queue->memory, queue->layout);
+        ring && ring->load_stop_order() == StopOrder::kUnknown) {
+      ring->store_stop_order(order);
+    }
+  });
+}
+
 Result<> Session::begin_migration_check() {
   migration_check_.reset();
   return MigrationCheck::begin_check(settings_.get_memory(), export_->get_token())
@@ -431,7 +467,7 @@ bool Session::supports_barrier() const {
 
 // QEMU sets up all rings of a device before it enables one.
 Result<> Session::check_rings() {
-  bool is_stale = false;
+  MigrationCheck::RingEvidence evidence;
   has_missed_resize_ = false;
   is_first_start_ = true;
   start_time_ = context_.loop.get_time();
@@ -439,14 +475,20 @@ Result<> Session::check_rings() {
     const auto queue = settings_.make_queue_settings(index);
     if (queue && queue->kick) {
       const auto ring = SplitRing::map_ring(queue->memory, queue->layout);
-      is_stale |= ring && Virtqueue::has_stale_memory(*ring, queue->inflight_log);
+      evidence.is_stale |= ring && Virtqueue::has_stale_memory(*ring, queue->inflight_log);
+      evidence.needs_last_device |= ring && ring->load_stop_order() == StopOrder::kNotLast;
+      evidence.is_last_device |= ring && ring->load_stop_order() == StopOrder::kLast;
       has_missed_resize_ |= ring && ring->has_other_known_size(export_->get_size());
       is_first_start_ &= !(queue->inflight_log && queue->inflight_log->has_started());
     }
   }
+  // The last device has no stop order if its connection had no rings, or ended after a resume.
+  evidence.is_last_device |= !evidence.needs_last_device && is_resuming_rings();
+  evidence.is_last_device &= is_first_start_;
+  evidence.needs_last_device &= is_first_start_;
   needs_barrier_ = is_first_start_ && supports_barrier();
   return (migration_check_ ? Result<>() : begin_migration_check()).and_then([&] {
-    return migration_check_->record_result(is_stale);
+    return migration_check_->record_result(evidence);
   });
 }
 
@@ -534,7 +576,9 @@ void Session::poll_admission() {
   } else if (context_.loop.get_time() < start_time_ + kMaxAdmissionDelay) {
     admission_timer_.start(kPollInterval, [this] { poll_admission(); });
   } else {
-    set_halt_cause("its start waits for QEMU or for another disk of the guest");
+    set_halt_cause(
+        "its start waits for QEMU or for another disk of the guest: if that disk cannot start, "
+        "the guest needs a new QEMU process");
     admission_timer_.start(kReopenInterval, [this] { poll_admission(); });
   }
 }
@@ -544,6 +588,8 @@ Result<> Session::finish_stop() {
     return {};
   }
   BlockQueue::ClosedRing ring;
+  const bool was_started =
+      queues_.contains(*stopping_index_) || flagged_rings_.contains(*stopping_index_);
   if (const auto queue = queues_.find(*stopping_index_); queue != queues_.end()) {
     if (is_closed_by_peer(*socket_)) {
       return make_error(ErrorCode::kUnavailable, "the peer has closed the connection");
@@ -563,7 +609,10 @@ Result<> Session::finish_stop() {
   const uint32_t index = *std::exchange(stopping_index_, std::nullopt);
   const auto flagged_ring = flagged_rings_.extract(index);
   if (flagged_ring && !ring.available_index) {
-    ring.logging_flags = flagged_ring.mapped().get_used_flags();
+    ring.logging_flags = flagged_ring.mapped().get_recovery_flag_byte();
+  }
+  if (Result<> recorded = record_stop_order(index, was_started); !recorded) {
+    return recorded;
   }
   const std::optional<uint16_t> base_index = settings_.finish_stop(index, ring.available_index);
   if (!base_index) {

@@ -90,7 +90,20 @@ bool SplitRing::needs_recovery() const {
 }
 
 void SplitRing::set_needs_recovery(bool needs_recovery) {
-  store_used_field(kRingFlagsOffset, needs_recovery ? kNeedsRecoveryFlag : 0);
+  store_used_flags(needs_recovery, load_stop_order());
+}
+
+StopOrder SplitRing::load_stop_order() const {
+  const auto order =
+      static_cast<StopOrder>(load_shared<uint16_t>(used_ + kRingFlagsOffset) & ~kNeedsRecoveryFlag);
+  return order == StopOrder::kNotLast || order == StopOrder::kLast ? order : StopOrder::kUnknown;
+}
+
+void SplitRing::store_stop_order(StopOrder order) { store_used_flags(needs_recovery(), order); }
+
+void SplitRing::store_used_flags(bool needs_recovery, StopOrder order) {
+  store_used_field(kRingFlagsOffset,
+                   (needs_recovery ? kNeedsRecoveryFlag : 0) | static_cast<uint16_t>(order));
 }
 
 void SplitRing::record_known_size(uint64_t size_bytes) {

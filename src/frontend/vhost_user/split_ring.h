@@ -13,6 +13,11 @@ struct RingLayout {
   bool has_event_indexes = false;
 };
 
+// Whether a device was the last to stop of those that shared a dirty log. QEMU reads that log for
+// the last time at the last stop. The values are bits of a stopped ring's used flags. Saved guests
+// hold them, so every later release must use the same.
+enum class StopOrder : uint16_t { kUnknown = 0, kNotLast = 0x2, kLast = 0x4 };
+
 // The device's view of a split virtqueue. The caller holds the indexes, which wrap at 2^16.
 class SplitRing {
  public:
@@ -39,9 +44,11 @@ class SplitRing {
 
   bool needs_recovery() const;
   void set_needs_recovery(bool needs_recovery);
-  std::span<std::byte> get_used_flags() const {
-    return {used_ + kRingFlagsOffset, sizeof(uint16_t)};
-  }
+  // The byte of the used ring's flags whose only bit is kNeedsRecoveryFlag.
+  std::span<std::byte> get_recovery_flag_byte() const { return {used_ + kRingFlagsOffset + 1, 1}; }
+
+  StopOrder load_stop_order() const;
+  void store_stop_order(StopOrder order);
 
   // A stopped ring carries a hash of the disk size that its guest knows, because QEMU migrates no
   // such size. It is in the event index, which each start rewrites.
@@ -58,6 +65,7 @@ class SplitRing {
   std::byte* get_used_slot(uint16_t used_index) const {
     return used_ + get_slot_offset<UsedEntry>(used_index & (layout_.size - 1));
   }
+  void store_used_flags(bool needs_recovery, StopOrder order);
   void store_used_field(size_t offset, uint16_t value);
 
   std::shared_ptr<const GuestMemory> memory_;

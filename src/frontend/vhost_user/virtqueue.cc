@@ -23,6 +23,7 @@ Result<Virtqueue> Virtqueue::open_queue(SplitRing ring, uint16_t size,
   if (!entries) {
     return tl::unexpected(entries.error());
   }
+  ring.store_stop_order(StopOrder::kUnknown);
   Virtqueue queue(std::move(ring), size, std::move(log));
   for (const InflightLog::Entry& entry : *entries) {
     queue.append_slot(entry);

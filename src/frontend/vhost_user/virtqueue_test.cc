@@ -164,7 +164,7 @@ TEST_F(VirtqueueTest, HaltedDeviceHasTheFlagFromTheStartOfLoggingUntilItsStop) {
   start_logging();
   EXPECT_EQ(load_shared<uint16_t>(flags), SplitRing::kNeedsRecoveryFlag);
   ASSERT_TRUE(client->stop_queues());
-  EXPECT_EQ(load_shared<uint16_t>(flags), 0);
+  EXPECT_EQ(load_shared<uint16_t>(flags), static_cast<uint16_t>(StopOrder::kLast));
 }
 
 TEST_F(VirtqueueTest, RestartDuringAMigrationMarksAllMemoryDirty) {
