@@ -15,6 +15,10 @@ keep a crashed gateway's successor out. A container with the same socket path lo
 partition, or is held by a proxy. Without a manager, the nodes see only silence. In each case a refusal would block a crashed gateway's
 successor, which is the far more common event.
 
+**A failed attempt.** A prototype refused every starting process while the original's connection stayed open. The cases `other_machine` and `same_socket_path` then passed, and `no_manager`
+did not. In a control run, a relay withheld a killed gateway's close, and its successor connected directly. That successor serves after 0.12 s. With the prototype, it was refused at each of 21 starts
+in 45 s. After a host's power loss, it would be refused until the old connection has failed. The prototype was reverted.
+
 **Test.** `tests/e2e/test_paused_gateway.py`. `tests/known_issues/test_duplicate_gateways.py` has the open cases.
 
 **Cost.** None.

@@ -9,8 +9,8 @@ import pytest
 
 from e2e.test_vhost_user import MEMORY_OPTIONS, get_chardev_name, image  # noqa: F401
 from known_issues.expectations import (
-    STALL_SECONDS, expect_true, fails_sometimes, poll_until)
-from support.cluster import MIB, Cluster, wait_until
+    STALL_SECONDS, expect_true, fails_always, fails_sometimes, poll_until)
+from support.cluster import MIB, TIMEOUT_SECONDS, Cluster, wait_until
 from support.guest import Guest
 from support.guest_image import GuestImage
 
@@ -63,6 +63,23 @@ def finish_migration(source: Guest, destination: Guest) -> None:
     wait_until(lambda: destination.execute_monitor_command("query-status")["status"] != "inmigrate",
                "the destination has loaded the guest")
     destination.execute_monitor_command("cont")
+
+
+@fails_always
+def test_guest_survives_a_restart_after_one_that_found_it_paused(
+        cluster: Cluster, start_guest: StartGuest) -> None:
+    guest = start_guest()
+    guest.execute_monitor_command("stop")
+    cluster.kill_processes("gateway-0")
+    wait_until(lambda: get_chardev_name(guest).startswith("disconnected"), "QEMU disconnects")
+    cluster.start_process("gateway-0")
+    wait_until(lambda: has_cause(cluster, "handshake"), "QEMU has reconnected")
+    guest.execute_monitor_command("cont")
+    assert try_write(guest, TIMEOUT_SECONDS)
+    cluster.kill_processes("gateway-0")
+    cluster.start_process("gateway-0")
+
+    expect_true(try_write(guest, 5), "the disk is stalled")
 
 
 @fails_sometimes

@@ -346,7 +346,7 @@ TEST_F(UnstartedDiskTest, GuestWaitsForADiskOnAnotherGateway) {
   run_expected_failure([&] { EXPECT_THAT(list_pending_slots(), IsEmpty()); });
 }
 
-// The source of a migration, whose two disks share a dirty log. The first has a history.
+// The source of a migration, whose two disks share a dirty log. Both have a history.
 class StopOrderTest : public TwoDiskFixture {
  protected:
   StopOrderTest() {
@@ -359,6 +359,9 @@ class StopOrderTest : public TwoDiskFixture {
     connect_client(*client);
     answer_barriers();
     execute_request({.data = {0, 512}});
+    second_client->get_queue().add_request({.type = VIRTIO_BLK_T_FLUSH});
+    second_client->get_queue().publish_requests();
+    run_until([&] { return second_client->get_queue().take_completion().has_value(); });
   }
 
   void start_logging() {
