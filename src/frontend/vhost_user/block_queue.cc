@@ -28,11 +28,13 @@ bool is_command_valid(const BlockCommand& command, const BlockDevice& device) {
     return !find_request_violation({device.get_size(), device.is_read_only()}, kind, command.offset,
                                    command.size_bytes);
   };
+  // Reads and writes are sliced, so they are checked as kinds without a size limit. A used entry's
+  // length has 32 bits.
   switch (command.kind) {
     case Kind::kRead:
-      return is_valid(IoKind::kRead);
+      return command.size_bytes < UINT32_MAX && is_valid(IoKind::kQuery);
     case Kind::kWrite:
-      return is_valid(IoKind::kWrite);
+      return command.size_bytes < UINT32_MAX && is_valid(IoKind::kWriteZeroes);
     case Kind::kWriteZeroes:
       return is_valid(IoKind::kWriteZeroes);
     default:
@@ -197,12 +199,12 @@ Result<> BlockQueue::fetch_requests() {
       request.charged_bytes = bytes;
       request.input = kind == Kind::kWrite ? Buffer::allocate(data_bytes) : Buffer();
     }
+    const uint64_t chain_offset = BlockCommand::kDataOffset + request.input_offset +
+                                  (kind == Kind::kWrite ? request.preceding_bytes : 0);
     const auto part =
-        take_part(request.chain.readable, BlockCommand::kDataOffset + request.input_offset,
+        take_part(request.chain.readable, chain_offset,
                   request.input.get_bytes().subspan(request.input_offset), kMaxPhaseCost);
-    if (Result<> copied = request.chain.readable
-                              .read_bytes(*settings_.memory,
-                                          BlockCommand::kDataOffset + request.input_offset, part)
+    if (Result<> copied = request.chain.readable.read_bytes(*settings_.memory, chain_offset, part)
                               .and_then([this] { return check_access(); });
         !copied) {
       return copied;
@@ -217,7 +219,8 @@ Result<> BlockQueue::fetch_requests() {
 }
 
 Result<bool> BlockQueue::parse_next_request() {
-  if ((!settings_.is_enabled || context_.is_draining) && !virtqueue_->has_resubmissions()) {
+  if (has_remaining_slices_ ||
+      ((!settings_.is_enabled || context_.is_draining) && !virtqueue_->has_resubmissions())) {
     return false;
   }
   const Instant now = context_.loop.get_time();
@@ -242,8 +245,33 @@ Result<bool> BlockQueue::parse_next_request() {
                 .arrival_time =
                     std::max(empty_time_,
                              context_.loop.get_stall_detector().get_earliest_arrival_time(now))});
+        Request& request = requests_.back();
+        if (request.command.kind == Kind::kRead || request.command.kind == Kind::kWrite) {
+          select_slice(request, command.offset, command.size_bytes);
+        }
         return true;
       });
+}
+
+// UEFI firmware ignores the device's `size_max`. A slice ends at a block boundary.
+void BlockQueue::select_slice(Request& request, uint64_t offset, uint64_t size_bytes) {
+  const uint64_t slice_bytes =
+      size_bytes > kMaxRequestBytes ? kMaxRequestBytes - offset % kMaxRequestBytes : size_bytes;
+  request.command.offset = offset;
+  request.command.size_bytes = slice_bytes;
+  request.remaining_bytes = size_bytes - slice_bytes;
+  has_remaining_slices_ = request.remaining_bytes > 0;
+}
+
+void BlockQueue::start_next_slice(RequestIterator request) {
+  const BlockCommand finished = request->command;
+  request->preceding_bytes += finished.size_bytes;
+  request->input = Buffer();
+  request->input_offset = 0;
+  request->arrival_time = context_.loop.get_time();
+  release_memory(std::exchange(request->charged_bytes, 0));
+  select_slice(*request, finished.offset + finished.size_bytes, request->remaining_bytes);
+  unsubmitted_request_ = request;
 }
 
 void BlockQueue::submit_request(RequestIterator request) {
@@ -353,6 +381,16 @@ Result<> BlockQueue::deliver_results() {
         request->output.pop_back();
       }
       continue;
+    }
+    if (request->remaining_bytes > 0) {
+      has_remaining_slices_ = false;
+      schedule_step();
+      if (request->status == VIRTIO_BLK_S_OK) {
+        finished_requests_.pop_front();
+        start_next_slice(request);
+        continue;
+      }
+      request->remaining_bytes = 0;
     }
     if (Result<> copied = destination.write_bytes(*settings_.memory, destination.get_size() - 1,
                                                   get_object_bytes(request->status));

@@ -64,7 +64,10 @@ class BlockQueue final : public QueueScheduler::Task {
   struct Request {
     uint16_t head = 0;
     DescriptorChain chain;
+    // A read or write above kMaxRequestBytes runs as consecutive slices, and this is the current.
     BlockCommand command;
+    uint64_t preceding_bytes = 0;  // Of the earlier slices.
+    uint64_t remaining_bytes = 0;  // Of the later ones.
     Instant arrival_time;
     size_t charged_bytes = 0;
     Buffer input;
@@ -87,6 +90,8 @@ class BlockQueue final : public QueueScheduler::Task {
   Result<> fetch_requests();
   // Returns false if the ring has no request.
   Result<bool> parse_next_request();
+  void select_slice(Request& request, uint64_t offset, uint64_t size_bytes);
+  void start_next_slice(RequestIterator request);
   void submit_request(RequestIterator request);
   void handle_result(RequestIterator request, const Result<>& result);
   void retry_writes(size_t max_count);
@@ -112,6 +117,8 @@ class BlockQueue final : public QueueScheduler::Task {
   size_t submitted_count_ = 0;
   std::deque<RequestIterator> refused_writes_;
   std::deque<RequestIterator> finished_requests_;
+  // No request is taken meanwhile, so that `unsubmitted_request_` is free for the next slice.
+  bool has_remaining_slices_ = false;
   Timer retry_timer_{context_.loop};
   Lifetime lifetime_;
 };

@@ -1,3 +1,5 @@
+#include <cstring>
+
 #include "frontend/vhost_user/server_fixture.h"
 
 namespace steadydisk::vhost_user {
@@ -43,6 +45,92 @@ TEST_F(BlockQueueTest, ReadsWhatItHasWrittenWithEachRingFeature) {
       EXPECT_TRUE(std::ranges::equal(input, std::span(get_pointer(2 << 20), size)));
     }
   }
+}
+
+// UEFI firmware ignores `size_max`, and reads a file in one request.
+class LargeRequestTest : public BlockQueueTest {
+ protected:
+  static constexpr uint32_t kSizeBytes = 2 * kMaxRequestBytes + (1 << 20);
+  static constexpr uint64_t kOffset = 1536;
+
+  LargeRequestTest() {
+    volume.resize_volume(kOffset + kSizeBytes + kBlockBytes);
+    client = make_client({.data_bytes = kSizeBytes + kBlockBytes});
+    connect_client(*client);
+  }
+
+  void submit_large_request(uint32_t type, uint64_t offset = kOffset) {
+    client->get_queue().add_request({1, type, offset, {kBlockBytes, kSizeBytes}});
+    publish_requests();
+  }
+  Completion wait_for_completion() {
+    std::optional<Completion> completion;
+    run_until([&] {
+      EXPECT_LE(volume.requests.size(), 1U);
+      volume.complete_requests();
+      completion = client->get_queue().take_completion();
+      return completion.has_value();
+    });
+    return completion.value_or(Completion());
+  }
+  void fill_guest_buffer() {
+    const auto buffer = get_guest_buffer();
+    for (size_t index = 0; index < buffer.size(); index += kSectorSize) {
+      std::memset(&buffer[index], static_cast<int>(index / kSectorSize % 251) + 1, kSectorSize);
+    }
+  }
+  std::span<std::byte> get_guest_buffer() { return {get_pointer(kBlockBytes), kSizeBytes}; }
+  bool are_contents_equal() {
+    return std::memcmp(get_guest_buffer().data(), &volume.bytes[kOffset], kSizeBytes) == 0;
+  }
+};
+
+TEST_F(LargeRequestTest, ReadsWhatItHasWritten) {
+  fill_guest_buffer();
+  submit_large_request(kWrite);
+  EXPECT_EQ(wait_for_completion(), (Completion{1, VIRTIO_BLK_S_OK, 1}));
+  EXPECT_TRUE(are_contents_equal());
+  EXPECT_EQ(volume.bytes[kOffset - 1] | volume.bytes[kOffset + kSizeBytes], std::byte{0});
+
+  std::memset(get_guest_buffer().data(), 0, kSizeBytes);
+  submit_large_request(kRead);
+  EXPECT_EQ(wait_for_completion(), (Completion{1, VIRTIO_BLK_S_OK, kSizeBytes + 1}));
+  EXPECT_TRUE(are_contents_equal());
+}
+
+TEST_F(LargeRequestTest, RangeBeyondTheEndWritesNothing) {
+  submit_large_request(kWrite, /*offset=*/2 * kBlockBytes);
+  EXPECT_EQ(client->get_queue().take_completion(), (Completion{1, VIRTIO_BLK_S_IOERR, 1}));
+  EXPECT_THAT(list_pending_slots(), IsEmpty());
+}
+
+TEST_F(LargeRequestTest, FailedSliceEndsTheRequestAndTheNextOneFollows) {
+  submit_large_request(kRead);
+  submit_requests(kRead, {0});
+  complete_request(0);
+  run_until([&] { return !volume.requests.empty(); });
+  complete_request(0, make_error(ErrorCode::kCorruption, "no copy is intact"));
+  EXPECT_EQ(client->get_queue().take_completion().value().status, VIRTIO_BLK_S_IOERR);
+  EXPECT_EQ(wait_for_completion(), (Completion{0, VIRTIO_BLK_S_OK, kBlockBytes + 1}));
+}
+
+TEST_F(LargeRequestTest, WriteFinishesAcrossARestartAFullClusterAndAStop) {
+  fill_guest_buffer();
+  submit_large_request(kWrite);
+  for (const bool is_restarted : {true, false}) {
+    run_until([&] { return !volume.requests.empty(); });
+    complete_request(0);
+    run_until([&] { return !volume.requests.empty(); });
+    if (is_restarted) {
+      restart_server();
+      connect_client(*client);
+    }
+  }
+  complete_request(0, make_error(ErrorCode::kNoSpace, "the cluster is full"));
+  on_client_wait = [&] { volume.complete_requests(); };
+  EXPECT_THAT(client->stop_queues().value(), ElementsAre(1, 0));
+  EXPECT_EQ(client->get_queue().take_completion(), (Completion{1, VIRTIO_BLK_S_OK, 1}));
+  EXPECT_TRUE(are_contents_equal());
 }
 
 TEST_F(BlockQueueTest, WritesTheBytesThatTheBufferHadAtSubmission) {

@@ -117,6 +117,7 @@ class FakeDirectory final : public VolumeDirectory {
     bool is_read_only() const override { return false; }
     void submit_read(uint64_t offset, uint32_t size, ReadCallback on_done,
                      const IoOptions& /*options*/) override {
+      STEADYDISK_CHECK(size <= kMaxRequestBytes);
       add_request(offset, size, std::move(on_done), [](std::span<std::byte> stored) {
         return std::vector{Buffer::copy_from(stored.first(100)),
                            Buffer::copy_from(stored.subspan(100))};
@@ -124,6 +125,7 @@ class FakeDirectory final : public VolumeDirectory {
     }
     void submit_write(uint64_t offset, Buffer data, WriteCallback on_done,
                       const IoOptions& options) override {
+      STEADYDISK_CHECK(data.size() <= kMaxRequestBytes);
       directory_.write_arrival_time = options.arrival_time;
       add_request(offset, data.size(), std::move(on_done), [data](std::span<std::byte> stored) {
         std::ranges::copy(data.get_bytes(), stored.begin());
