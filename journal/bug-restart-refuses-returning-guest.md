@@ -30,3 +30,7 @@ predecessor zeroes a region's id before it transfers the connection. It writes n
 The file was at first readable by all, which a test of permissions found. The next version replaced it durably, and an independent tester (a model) showed that a failed reload
 then stalled writes for 0.9 s on a slow system disk. It is now private and not synchronized.
 `test_failed_reload_delays_no_write_while_fsync_hangs` makes the gateway's `fsync` hang, and fails with the durable version.
+
+Another tester (a model) then froze the data directory's file system after the offer. The write still ran on the event loop, so every volume stalled in its `open`. It now has a thread of its own.
+The next offer waits for it, and is refused after 5 s, because a delayed write could replace a newer successor's stamp. A crash before the write leaves the names unclean.
+`test_failed_reload_delays_no_write_while_the_stamp_file_hangs` covers the write and the refusal.

@@ -10,6 +10,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <atomic>
 #include <random>
 #include <sstream>
 #include <tuple>
@@ -30,6 +31,7 @@
 #include "uring/name_cache.h"
 #include "uring/socket_address.h"
 #include "uring/tcp_socket_state.h"
+#include "uring/worker_pool.h"
 
 namespace steadydisk {
 namespace {
@@ -115,7 +117,7 @@ Result<> describe_process(LedgerOptions& options) {
   });
 }
 
-// No fsync: this runs on the event loop, and a stamp is otherwise only in a guest's memory.
+// No fsync: a stamp is otherwise only in a guest's memory.
 void write_process_stamp(const std::filesystem::path& path, uint64_t stamp) {
   const FileDescriptor file(
       open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, kPrivateFileMode));
@@ -293,6 +295,8 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
   gateway.predecessor_session_id = successor ? successor->get_offer().session_id() : 0;
   const std::filesystem::path stamp_path = data_directory / "process.stamp";
   replace_process_stamp(stamp_path, gateway);
+  std::atomic<bool> is_restoring_stamp = false;
+  WorkerPool stamp_writer("process_stamp", /*thread_count=*/1);
   store_name_cache(data_directory / "addresses.cache");
   const Runtime runtime = (*process)->get_runtime();
   AtomicStateFile state_file(loop, data_directory / "gateway.state");
@@ -355,12 +359,22 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
     vhost_user.fill_offer(offer, descriptors);
   };
   // The successor has replaced the file, but has served no guest whose region has this stamp.
-  const auto restore_stamp = [&] { write_process_stamp(stamp_path, gateway.process_stamp); };
+  // The write can hang with its disk. The next offer waits, or it could replace a newer stamp.
+  const auto restore_stamp = [&] {
+    is_restoring_stamp = true;
+    stamp_writer.submit_job(
+        [&, stamp = gateway.process_stamp] {
+          write_process_stamp(stamp_path, stamp);
+          is_restoring_stamp = false;
+        },
+        /*is_urgent=*/false);
+  };
+  const auto is_saving = [&] { return is_restoring_stamp.load(); };
   std::optional<reload::SuccessorAcceptor> acceptor;
   const auto accept_successors = [&] {
     if (resources->reload_listener.is_valid()) {
       acceptor.emplace(loop, data_directory, std::move(resources->reload_listener),
-                       reload::SuccessorAcceptor::Handlers{get_participants, fill_offer,
+                       reload::SuccessorAcceptor::Handlers{get_participants, fill_offer, is_saving,
                                                            announce_main_process, restore_stamp});
     }
   };

@@ -115,7 +115,10 @@ void Predecessor::wait_for_listeners(Instant deadline) {
 }
 
 void Predecessor::wait_for_save(Instant deadline) {
-  const Result<bool> is_saved = participants_.core->poll_state_saved();
+  const Result<bool> is_saved =
+      participants_.core->poll_state_saved().map([this](bool is_state_saved) {
+        return is_state_saved && !(handlers_.is_saving && handlers_.is_saving());
+      });
   if (!is_saved) {
     return send_refusal(is_saved.error());
   }

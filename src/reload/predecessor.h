@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 
 #include "reload/participants.h"
 #include "reload/peer_channel.h"
@@ -14,6 +15,8 @@ class Predecessor {
   // None may destroy the predecessor.
   struct Handlers {
     Callback<Offer&, DescriptorList&> fill_offer;
+    // True while a write runs that must precede the offer. May be null.
+    std::function<bool()> is_saving;
     // The successor has every client. It is told so after this call.
     Callback<uint32_t /*successor_process_id*/> on_transferred;
     // The process must exit.

@@ -90,7 +90,8 @@ void SuccessorAcceptor::accept_successors() {
     if (predecessor_ || !check_peer(socket)) {
       continue;
     }
-    Predecessor::Handlers handlers{.on_transferred = handlers_.on_transferred};
+    Predecessor::Handlers handlers{.is_saving = handlers_.is_saving,
+                                   .on_transferred = handlers_.on_transferred};
     handlers.fill_offer = [this](Offer& offer, DescriptorList& descriptors) {
       offer.set_reload_listener_descriptor(descriptors.add_duplicate(*listener_));
       handlers_.fill_offer(offer, descriptors);

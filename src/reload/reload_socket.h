@@ -20,6 +20,7 @@ class SuccessorAcceptor {
     std::function<Participants()> get_participants;
     // As in Predecessor.
     std::function<void(Offer&, DescriptorList&)> fill_offer;
+    std::function<bool()> is_saving;
     std::function<void(uint32_t successor_process_id)> on_transferred;
     // A reload has failed after fill_offer. Its successor has exited, or has received no offer.
     std::function<void()> on_offer_failed;

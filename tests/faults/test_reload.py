@@ -373,6 +373,28 @@ def test_failed_reload_delays_no_write_while_fsync_hangs(
     hang_path.unlink()
 
 
+def test_failed_reload_delays_no_write_while_the_stamp_file_hangs(cluster: Cluster) -> None:
+    cluster.create_attached_volume("disk", MIB)
+    client = NbdClient(cluster, "disk")
+    stamp_path = cluster.directory / "gateway-0/process.stamp"
+    stamp = stamp_path.read_text()
+    reload = SteppedReload(cluster)
+    reload.run_until("ready")
+    stamp_path.unlink()
+    os.mkfifo(stamp_path)  # A writer's open() blocks until the test reads.
+    reload.signal_process("successor", signal.SIGKILL)
+    assert reload.finish_reload() != ""
+    client.write_range(b"a" * BLOCK_SIZE)
+
+    # The delayed write would replace the next successor's stamp.
+    assert_failure(run_steadydisk("cluster", "reload", cluster.directory, "gateway-0", check=False),
+                   "has not saved")
+    assert stamp_path.read_text() == stamp
+    stamp_path.unlink()
+    cluster.reload_gateway()
+    client.write_range(b"b" * BLOCK_SIZE)
+
+
 def start_tcp_successor(secure: TlsCluster) -> None:
     secure.start_daemon(
         "successor", secure.addresses["nbd"], "gateway", "--take-over", "--name", "tcp",
