@@ -68,3 +68,8 @@ another gateway kept the log in use.
 it equals the ring of a guest without B, which must be served. Only a record in every running ring of a guest with several disks could differ. The sole free field
 is the flags, and a driver that compares that whole field would omit its kicks for good. B's gateway cannot write to A's ring either, which the guest may have
 freed. `UnstartedDiskTest.GuestWaitsForADiskOnAnotherGateway` has such a ring, and is an expected failure.
+
+## A reused process id (open)
+
+An independent tester (a model) read that before Linux 6.9 an owner is only a process id. A migrated guest's QEMU with an ended owner's id waits for that owner's attachment. The owner's file would need
+the process's start time, and an outdated one would hide a real disk. This was not attempted. `GuestIgnoresTheDiskOfAnEarlierProcessWithItsId` is an expected failure.

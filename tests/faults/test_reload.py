@@ -24,7 +24,8 @@ from faults.connection import Connection, RequestError
 from faults.history import BLOCK_SIZE, DISCONNECTED
 from faults.injector import pause_processes
 from faults.vhost_user_connection import VhostUserConnection
-from known_issues.expectations import STALL_SECONDS, expect_replies
+from known_issues.expectations import (
+    STALL_SECONDS, expect_replies, expect_true, fails_always, poll_until)
 from support.cluster import (BINARY, MIB, TIMEOUT_SECONDS, Cluster, assert_failure,
                              connect_new_client, run_program, run_steadydisk, wait_until)
 from support.nbd_client import NbdClient
@@ -393,6 +394,22 @@ def test_failed_reload_delays_no_write_while_the_stamp_file_hangs(cluster: Clust
     stamp_path.unlink()
     cluster.reload_gateway()
     client.write_range(b"b" * BLOCK_SIZE)
+
+
+@fails_always
+def test_gateway_accepts_clients_while_its_killed_successor_cannot_exit(cluster: Cluster) -> None:
+    """The relay withholds the close, as a successor that is blocked on a hung disk does."""
+    cluster.create_attached_volume("disk", MIB)
+    uri = cluster.get_nbd_uri("disk")
+    reload = SteppedReload(cluster)
+    reload.run_until("offer")
+    reload.signal_process("successor", signal.SIGKILL)
+    with subprocess.Popen(["qemu-io", "--format", "raw", "-c", "read 0 4k", uri]) as reader:
+        is_served = poll_until(lambda: reader.poll() is not None)
+        assert reload.finish_reload() != ""
+        assert reader.wait(TIMEOUT_SECONDS) == 0
+
+    expect_true(is_served, "a new client waits for the successor's exit")
 
 
 def start_tcp_successor(secure: TlsCluster) -> None:

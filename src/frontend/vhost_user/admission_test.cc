@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "frontend/vhost_user/server_fixture.h"
+#include "posix/files.h"
 #include "simio/expected_failure.h"
 #include "uring/socket_address.h"
 
@@ -336,6 +337,17 @@ TEST_F(UnstartedDiskTest, DetachOfTheMissingDiskEndsTheWait) {
   connect_client(*client);
   detach_second_volume();
   expect_service();
+}
+
+// Before Linux 6.9, an owner's file has only its process id.
+TEST_F(UnstartedDiskTest, GuestIgnoresTheDiskOfAnEarlierProcessWithItsId) {
+  second_client.reset();
+  ASSERT_TRUE(replace_file(fmt::format("{}/{:016x}.owner", socket_directory, volumes.second.token),
+                           fmt::format("{} 0\n", getpid())));
+  restart_gateway();
+  connect_client(*client);
+  answer_barriers();
+  run_expected_failure([&] { EXPECT_THAT(list_pending_slots(), ElementsAre(3)); });
 }
 
 TEST_F(UnstartedDiskTest, GuestWaitsForADiskOnAnotherGateway) {
