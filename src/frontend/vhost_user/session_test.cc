@@ -324,10 +324,17 @@ TEST_F(ServerTest, SocketsExistOnlyWhileTheVolumeIsAttached) {
 }
 
 TEST_F(ServerTest, HandshakeEvidenceIsValidForOneConnectionOfOneProcess) {
-  const std::string path = socket_directory + "/1122334455667788.handshake";
-  run_until([&] { return std::filesystem::exists(path); });
-  OwnerTable next_table(*loop, socket_directory);
-  OwnerTable later_table(*loop, socket_directory);
+  // The running server may write its file again, so the later processes get a directory without it.
+  const std::string file_name = "/1122334455667788.handshake";
+  const std::string directory = socket_directory + "/restarted";
+  std::filesystem::create_directory(directory);
+  run_until([&] {
+    std::error_code error;
+    std::filesystem::rename(socket_directory + file_name, directory + file_name, error);
+    return !error;
+  });
+  OwnerTable next_table(*loop, directory);
+  OwnerTable later_table(*loop, directory);
   EXPECT_FALSE(later_table.take_handshake_evidence(get_token_name()));
   EXPECT_TRUE(next_table.take_handshake_evidence(get_token_name()));
   EXPECT_FALSE(next_table.take_handshake_evidence(get_token_name()));
