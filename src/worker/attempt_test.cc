@@ -118,6 +118,12 @@ class AttemptTest : public testing::Test {
     const auto numbers = run_attempt().prune_selection().lineages().at(lineage_).numbers();
     return {numbers.begin(), numbers.end()};
   }
+  void omit_job_from_listings(uint64_t number) {
+    store_.is_unlisted = [number](const std::string& key) {
+      const auto name = repository::parse_object_key(key);
+      return name && name->job.number == number;
+    };
+  }
   proto::LineageState& get_state() { return (*assignment_.mutable_lineages())[lineage_]; }
   std::string get_manifest_key(uint64_t number) { return format_object_key({{lineage_, number}}); }
 
@@ -308,6 +314,75 @@ TEST_F(AttemptTest, RemovalOfALostBackupUsesTheReserve) {
   EXPECT_TRUE(lacks_prune_space(assignment_.repository(), store_));
 }
 
+TEST_F(AttemptTest, MemberThatFreesNoSpaceBlocksNoOtherMemberInAFullBucket) {
+  ASSERT_TRUE(write_image(store_, repository::make_request({peer_, 4}, 0, 2), {}, {9, 4}));
+  store_.max_object_count = 0;
+  assign_prune(proto::JobAssignment::REMOVE);
+  assignment_.mutable_job()->add_volumes()->set_lineage(peer_);
+  (*assignment_.mutable_lineages())[peer_].add_removed_job_numbers(4);
+  get_state().add_removed_job_numbers(1);  // The next backup needs its packs.
+  EXPECT_EQ(get_job_status(run_attempt()).error().code, ErrorCode::kUnavailable);
+  EXPECT_FALSE(
+      store_.objects.contains(format_object_key({{peer_, 4}, repository::ObjectKind::kPack})));
+}
+
+TEST_F(AttemptTest, RetriedPruneUsesTheReserveThatAnIdleMemberWritesAgain) {
+  assignment_.mutable_repository()->set_url("file:///r");
+  ASSERT_TRUE(reserve_prune_space(assignment_.repository(), store_));
+  const size_t full_count = store_.objects.size();
+  store_.hook = [&] {
+    // The reserve has the size of several files.
+    store_.max_object_count = full_count + (store_.objects.contains("steadydisk-reserve") ? 0 : 2);
+    return Result<>();
+  };
+  assign_prune(proto::JobAssignment::REMOVE);
+  assignment_.mutable_job()->mutable_volumes(0)->set_lineage(peer_);
+  assignment_.mutable_job()->add_volumes()->set_lineage(lineage_);
+  get_state().add_removed_job_numbers(3);
+  EXPECT_EQ(get_job_status(run_attempt()).error().code, ErrorCode::kUnavailable);
+  assignment_.set_failure_count(1);
+  EXPECT_EQ(run_attempt().error(), "");
+  EXPECT_FALSE(store_.objects.contains(get_manifest_key(3)));
+}
+
+TEST_F(AttemptTest, DamageThatAnotherClusterFindsIsNeitherCountedNorInherited) {
+  auto request = repository::make_request({lineage_, 4}, 0, 2);
+  request.header.snapshot.epoch = 4;
+  ASSERT_TRUE(write_image(store_, request, {}, {9, 4}));
+  store_.objects.at(format_object_key({{lineage_, 4}, repository::ObjectKind::kPack})).back() ^= 1;
+  assignment_.set_cluster_id(2);
+  ASSERT_NE(verify_volume().error(), "");
+  assignment_.set_cluster_id(1);
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2));
+
+  const auto start_increment = [&](uint64_t base_number) {
+    assignment_.clear_job();
+    assignment_.mutable_job()->mutable_backup();
+    proto::JobVolume& volume = *assignment_.mutable_job()->add_volumes();
+    volume.set_lineage(lineage_);
+    volume.set_base_snapshot("base");
+    volume.set_base_job_number(base_number);
+    return run_attempt();
+  };
+  // The verification has not seen the first of these.
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 20}, 4, 2), {9, 4}, {9, 5}));
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 30}, 0, 2), {}, {9, 6}));
+  next_job_number_ = 40;
+  for (const uint64_t number : {4, 20}) {
+    const proto::JobResult result = start_increment(number);
+    EXPECT_THAT(result.error(), HasSubstr("the next attempt is full"));
+    EXPECT_THAT(result.damaged_backup_ids(), ElementsAre(fmt::format("{}/{}", lineage_, number)));
+  }
+  EXPECT_EQ(start_increment(30).error(), "");
+}
+
+TEST_F(AttemptTest, ClusterThatCannotMarkDamageNamesTheRemedy) {
+  store_.objects.at(format_object_key({{lineage_, 3}, repository::ObjectKind::kPack})).back() ^= 1;
+  store_.max_object_count = 0;
+  assignment_.set_cluster_id(2);
+  EXPECT_THAT(verify_volume().warnings(), ElementsAre(HasSubstr("on the cluster that wrote")));
+}
+
 TEST_F(AttemptTest, VerificationSkipsNoBackupThatItsListingsOmit) {
   ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {}, 0));
   for (int complete_count = 0; complete_count < 3; ++complete_count) {
@@ -415,6 +490,13 @@ TEST_F(AttemptTest, VerificationReportsALostGroupCommit) {
   // Without a successor, it looks like a backup that is still running.
   ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {3}, 0));
   EXPECT_THAT(verify_volume().warnings(), ElementsAre(HasSubstr("'disk@s2' cannot be restored")));
+}
+
+TEST_F(AttemptTest, VerificationFailsForALostGroupCommitWithoutAnyRecord) {
+  ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {3}, 0));
+  store_.objects.erase("groups/2");
+  const proto::JobResult result = verify_volume();
+  run_expected_failure([&] { EXPECT_NE(result.error(), ""); });
 }
 
 TEST_F(AttemptTest, VerificationReportsALostCommitByItsConfirmationUntilAPruneDeletesThat) {
@@ -535,7 +617,57 @@ TEST_F(AttemptTest, PruneKeepsAnUnlistedBackupWithoutAnyRecord) {
   assign_prune(proto::JobAssignment::SELECT);
   run_attempt();
   store_.is_unlisted = nullptr;
-  run_expected_failure([&] { EXPECT_TRUE(repository::restore_image(store_, {lineage_, 2})); });
+  EXPECT_TRUE(repository::restore_image(store_, {lineage_, 2}));
+}
+
+TEST_F(AttemptTest, PruneKeepsAnUnlistedBackupWhosePackAnotherBackupReferences) {
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 4}, 0, 2), {}, {9, 4}));
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 5}, 4, 2), {9, 4}, {9, 5}));
+  const repository::MemoryStore complete = store_;
+  for (const bool removes_increment : {false, true}) {
+    store_ = complete;
+    omit_job_from_listings(4);
+    assign_prune(proto::JobAssignment::REMOVE);
+    if (removes_increment) {
+      get_state().add_removed_job_numbers(5);
+    }
+    for (int count = 0; count < 2; ++count) {
+      EXPECT_THAT(run_attempt().error(), HasSubstr("has omitted " + get_manifest_key(4)));
+    }
+    store_.is_unlisted = nullptr;
+    EXPECT_EQ(repository::restore_image(store_, {lineage_, 4}), (Image{9, 4}));
+    EXPECT_EQ(run_attempt().error(), "");
+  }
+}
+
+TEST_F(AttemptTest, PruneKeepsABackupThatNoListedObjectNames) {
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 4}, 0, 2), {}, {9, 4}));
+  omit_job_from_listings(3);
+  assign_prune(proto::JobAssignment::SELECT);
+  run_attempt();
+  store_.is_unlisted = nullptr;
+  run_expected_failure([&] { EXPECT_TRUE(repository::restore_image(store_, {lineage_, 3})); });
+}
+
+TEST_F(AttemptTest, ListedPackRevealsAnUnlistedBackupToListingsAndTheIndex) {
+  store_.is_unlisted = [&](const std::string& key) { return key == get_manifest_key(2); };
+  EXPECT_THAT(list_shard().error(), HasSubstr("has omitted " + get_manifest_key(2)));
+  EXPECT_THAT(verify_volume().error(), HasSubstr("has omitted " + get_manifest_key(2)));
+  ASSERT_EQ(start_backup(20).error(), "");
+  EXPECT_THAT(read_backup_index(store_, lineage_).value(), ElementsAre(1, 2, 3, 20));
+  // The pack of an interrupted job stops nothing.
+  store_.objects.erase(get_manifest_key(2));
+  EXPECT_EQ(list_shard().page().backups_size(), 2);
+}
+
+TEST_F(AttemptTest, ListingNoticesAnUnlistedLineageThatTheCatalogHas) {
+  get_state().add_backup_job_numbers(3);
+  EXPECT_EQ(list_shard().page().backups_size(), 3);
+  store_.is_unlisted = [](const std::string& key) { return key.starts_with("lineages/"); };
+  EXPECT_THAT(list_shard().error(), HasSubstr("has omitted " + get_manifest_key(3)));
+  // The record of an erased lineage stops nothing.
+  std::erase_if(store_.objects, [&](const auto& item) { return store_.is_unlisted(item.first); });
+  EXPECT_EQ(list_shard().error(), "");
 }
 
 TEST_F(AttemptTest, ListingNoticesAnUnlistedLineageWithoutAnyRecord) {
