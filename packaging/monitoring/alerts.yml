@@ -91,6 +91,12 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} groups have lacked a copy for an hour"}
+      # Covers each cause of `status` that has no rule of its own. A rebuild may take as long as above.
+      - alert: SteadydiskUnhealthy
+        expr: steadydisk_health{health="ok"} == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The cluster has been degraded or unavailable for an hour; `steadydisk status` names the causes"}
       - alert: SteadydiskNodeSlow
         expr: steadydisk_node_slow == 1
         for: 15m

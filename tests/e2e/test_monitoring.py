@@ -11,6 +11,7 @@ import time
 import urllib.parse
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -149,6 +150,25 @@ def test_control_host_rules_fire_only_for_their_faults(tmp_path):
                 "expr": 'count by (alertname, name) (ALERTS{alertstate="firing"})',
                 "eval_time": "20m",
                 "exp_samples": [{"labels": f"{{{labels}}}", "value": 1} for labels in alerts]}]}]}))
+    run_program("promtool", "test", "rules", tmp_path / "test.yml")
+
+
+@pytest.mark.parametrize("health, minute_count, alert_count", [
+    ("ok", 70, 0), ("degraded", 55, 0), ("degraded", 70, 1), ("unavailable", 70, 1)])
+def test_lasting_health_problem_without_its_own_metric_fires_an_alert(
+        tmp_path: Path, health: str, minute_count: int, alert_count: int) -> None:
+    series = {f'steadydisk_health{{health="{name}"}}': int(name == health)
+              for name in ("ok", "degraded", "unavailable")} | {"steadydisk_manager_up": 1}
+    (tmp_path / "test.yml").write_text(json.dumps({
+        "rule_files": [str(MONITORING / "alerts.yml")],
+        "tests": [{
+            "interval": "1m",
+            "input_series": [{"series": name, "values": f"{value}+0x{minute_count}"}
+                             for name, value in series.items()],
+            "promql_expr_test": [{
+                "expr": 'count(ALERTS{alertstate="firing"}) or vector(0)',
+                "eval_time": f"{minute_count}m",
+                "exp_samples": [{"labels": "{}", "value": alert_count}]}]}]}))
     run_program("promtool", "test", "rules", tmp_path / "test.yml")
 
 
