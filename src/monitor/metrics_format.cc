@@ -328,7 +328,8 @@ void add_backups(const proto::BackupStatus& status, MetricSet& metrics) {
                     std::ranges::count_if(status.standbys(), &proto::Standby::is_overdue));
   metrics.add_value("workers", "Connected backup workers.", status.workers_size());
   metrics.add_value("unfinished_jobs", "Waiting and running jobs.", status.unfinished_job_count());
-  metrics.add_value("failing_jobs", "Unfinished jobs with a failed attempt.",
+  metrics.add_value("failing_jobs",
+                    "Unfinished jobs that have failed, or have replaced such a job.",
                     status.failing_job_count());
 }
 

@@ -11,12 +11,18 @@ namespace {
 
 constexpr int kMaxListedJobCount = 1000;
 
+// A schedule's job inherits the last_error of the job that it replaces.
+bool has_failed(const proto::JobRecord& record) {
+  return record.failure_count() > 0 || !record.last_error().empty();
+}
+
 // Empty if there is none.
 const std::string& get_problem(const JobEntry& entry) {
   if (!entry.wait_reason.empty()) {
     return entry.wait_reason;
   }
-  return entry.record.failure_count() > 0 ? entry.record.last_error() : entry.warning;
+  return entry.record.failure_count() > 0 || entry.warning.empty() ? entry.record.last_error()
+                                                                   : entry.warning;
 }
 
 proto::JobInfo make_job_info(const JobEntry& entry) {
@@ -59,7 +65,7 @@ Result<proto::JobListing> list_jobs(const JobContext& context, uint64_t batch_id
   for (const auto& [id, entry] : context.queue.get_jobs()) {
     const proto::JobRecord& record = entry.record;
     if (batch_id == 0 || batch_id == record.batch_id()) {
-      const size_t waiting_rank = record.failure_count() > 0 ? 1 : 2;
+      const size_t waiting_rank = has_failed(record) ? 1 : 2;
       entries_by_rank[record.attempt_id() != 0 ? 0 : waiting_rank].push_back(&entry);
     }
   }
@@ -94,7 +100,7 @@ proto::BackupStatus make_backup_status(const JobContext& context,
   }
   status.set_unfinished_job_count(context.queue.get_jobs().size());
   for (const auto& [id, entry] : context.queue.get_jobs()) {
-    const bool is_failing = entry.record.failure_count() > 0 || !entry.wait_reason.empty();
+    const bool is_failing = has_failed(entry.record) || !entry.wait_reason.empty();
     const bool is_first_failure = is_failing && status.failing_job_count() == 0;
     if (is_first_failure || (status.last_error().empty() && !entry.warning.empty())) {
       status.set_last_error(

@@ -320,6 +320,7 @@ void submit_job(JobContext& context, proto::Job job, uint64_t batch_id) {
                                         : (job.has_restore() ? 0 : kBatchDeadlineSeconds);
   int64_t deadline = context.leader.get_unix_seconds() + remaining_seconds;
   std::string warning;
+  std::string last_error;
   for (const proto::JobVolume& named : job.volumes()) {
     const VolumeState* volume = context.leader.state.find_volume(named.lineage_volume_id());
     if (volume != nullptr && job.has_backup()) {
@@ -338,12 +339,21 @@ void submit_job(JobContext& context, proto::Job job, uint64_t batch_id) {
               job.schedule(), format_job_subject(older->record.job()));
           spdlog::warn("{}", warning);
         }
+        if (older->record.job().repository() == job.repository() && last_error.empty()) {
+          last_error = older->record.last_error();
+        }
         context.queue.finish_job(*older, {});
       }
     }
   }
   deadline = order_waiting_jobs(context, job, deadline);
-  context.queue.add_job(std::move(job), batch_id, deadline).warning = std::move(warning);
+  JobEntry& entry = context.queue.add_job(std::move(job), batch_id, deadline);
+  entry.warning = std::move(warning);
+  // Only a success ends a failure. The failure_count restarts, since it changes what attempts do.
+  if (!last_error.empty()) {
+    entry.record.set_last_error(std::move(last_error));
+    context.leader.state.get_writer().put_record(entry.record);
+  }
 }
 
 Result<> prepare_attempt(JobContext& context, proto::JobRecord& record,
