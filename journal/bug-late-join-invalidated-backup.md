@@ -10,4 +10,4 @@
 
 **Test.** `GroupSizeOfABackupOmitsTheVolumesThatJoinedAfterItsSnapshot`.
 
-**Cost and limits.** None. The ids do not order an imported or a recovered snapshot, for which the whole group still counts.
+**Cost and limits.** None. The ids do not order every member of an imported or a recovered snapshot; see bug-recovered-snapshot-counts-later-members.md.

@@ -72,13 +72,20 @@ bool may_have_imported(const VolumeState& volume) {
          });
 }
 
+// A recovered `snapshot` may have been imported, and a member may have had to join again after the
+// restore. A record that a merge has created, without a create_request_id, has lost its imports.
+bool may_belong_to_recovered_cut(const VolumeState& volume, const proto::SnapshotRecord& snapshot) {
+  return volume.record.id() < snapshot.id() || volume.record.create_request_id() == 0 ||
+         may_have_imported(volume);
+}
+
 // Omits the volumes that have joined since the snapshot. The members import a cut one by one, so
 // the ids prove nothing if both the snapshot and the volume are imported.
 size_t count_group_volumes(ClusterState& state, const std::string& group,
                            const proto::SnapshotRecord& snapshot) {
   return std::ranges::count_if(state.list_consistency_group(group), [&](const VolumeState* volume) {
-    return is_recovered_snapshot(snapshot) || has_joined_before(*volume, snapshot) ||
-           volume->snapshots.contains(snapshot.name()) ||
+    return has_joined_before(*volume, snapshot) || volume->snapshots.contains(snapshot.name()) ||
+           (is_recovered_snapshot(snapshot) && may_belong_to_recovered_cut(*volume, snapshot)) ||
            (!snapshot.imported_cut_identity().empty() && may_have_imported(*volume));
   });
 }
