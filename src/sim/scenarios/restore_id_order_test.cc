@@ -56,6 +56,39 @@ TEST_F(RestoreIdOrderTest, NewVolumeHasAHigherIdWithoutARestoreMarker) {
   EXPECT_GT(create_volume_and_get_id(), deleted_id);
 }
 
+// Only the nodes of a deleted volume know its id.
+class RestoreSilentIdTest : public RestoreEvidenceFixture {
+ protected:
+  RestoreSilentIdTest() : RestoreEvidenceFixture(/*node_count=*/9) {}
+};
+
+TEST_F(RestoreSilentIdTest, NewVolumeHasAHigherIdWhileTheNodesOfADeletedOneAreDown) {
+  detach_volume("v");
+  take_backup();
+  mark_backup();
+  for (int count = 0; count < 12; ++count) {
+    cluster.get_managers().front()->crash(CrashKind::kKill);
+    cluster.get_managers().front()->start();
+    detach_volume("v");  // A leader skips ids at its first request.
+  }
+  ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+  const uint64_t deleted_id = get_volume("w").id();
+  std::vector<NodeHost*> nodes = list_nodes();
+  std::erase_if(nodes, [&](NodeHost* node) {
+    return std::ranges::none_of(node->get_store()->list_replicas(), [&](StoredReplica* replica) {
+      return replica->get_member_id() > deleted_id;
+    });
+  });
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+  world.run_for(5s);
+  crash_nodes(nodes);
+  start_restore();
+  wait_for_merge();
+  ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+  const uint64_t id = get_volume("w").id();
+  run_expected_failure([&] { EXPECT_GT(id, deleted_id); });
+}
+
 class UnfinalizedRestoreIdOrderTest : public RestoreIdOrderTest {
  protected:
   UnfinalizedRestoreIdOrderTest() { select_cluster_version(kRelease03Version); }

@@ -116,7 +116,7 @@ class RestoreUnusedVolumeTest : public RestoreEvidenceFixture {
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(RestoreEvidenceFixture::SetUp());
-    ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+    ASSERT_NO_FATAL_FAILURE(create_unused_volume());
     take_backup();
     mark_backup();
     silent_nodes = list_nodes();
@@ -129,6 +129,10 @@ class RestoreUnusedVolumeTest : public RestoreEvidenceFixture {
     crash_nodes(silent_nodes);
     start_restore();
     wait_for_merge();
+  }
+
+  virtual void create_unused_volume() {
+    ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
   }
 
   proto::ClusterRecord read_cluster_record() {
@@ -173,6 +177,24 @@ TEST_F(RestoreUnusedVolumeTest, LaterMergesBlockOnlyTheVolumeFromTheBackup) {
   }
   EXPECT_TRUE(attach_volume("x"));
   EXPECT_FALSE(attach_volume("w"));
+}
+
+class RestoreUnusedPeerTest : public RestoreUnusedVolumeTest {
+ protected:
+  void create_unused_volume() override {
+    ASSERT_TRUE(execute_request("set_consistency_group { names: 'v' consistency_group: 'g' }"));
+    ASSERT_TRUE(execute_request(
+        "create_volumes { names: 'w' size_bytes: 4194304 consistency_group: 'g' }"));
+  }
+};
+
+TEST_F(RestoreUnusedPeerTest, UnusedVolumeBlocksNoSnapshotOfItsPeer) {
+  const Result<proto::AdminReply> reply =
+      execute_request("create_snapshots { names { volume: 'v' snapshot: 's' } }");
+  run_expected_failure([&] { EXPECT_TRUE(reply) << reply.error().message; });
+  silent_nodes[0]->start();
+  wait_for_merge();
+  EXPECT_TRUE(execute_request("create_snapshots { consistency_group: 'g' snapshot: 't' }"));
 }
 
 }  // namespace
