@@ -11,7 +11,8 @@ class InlineDataTest : public StoreFixture {
   static constexpr uint64_t kRoundCount = 20;
 
   explicit InlineDataTest(FormatVersion version = kNewestVersion)
-      : StoreFixture(uint64_t{256} << 20) {
+      : StoreFixture(uint64_t{256} << 20),
+        record_block_count(version < kJournalBlockParityVersion ? 3 : 4) {
     disk.get_options().latency = {1ms, 1ms};
     raise_format_version(version);
     measure_device();
@@ -28,11 +29,11 @@ class InlineDataTest : public StoreFixture {
     apply_tail();
     disk.get_options().latency = {1ms, 1ms};
   }
-  // Leaves a complete record of three blocks, and unwritten slots. Returns its position.
+  // Leaves a complete record of a write of two blocks, and unwritten slots. Returns its position.
   uint64_t commit_record_and_crash(Mutation write) {
     const uint64_t position = store->get_journal_sequence();
     commit_with_slow_write_back(std::move(write), 1h);
-    EXPECT_EQ(store->get_journal_sequence(), position + 3);
+    EXPECT_EQ(store->get_journal_sequence(), position + record_block_count);
     const SimulatedDisk::Image image = disk.get_image();
     crash_store();
     disk.restore_image(image);
@@ -60,6 +61,7 @@ class InlineDataTest : public StoreFixture {
     return slot;
   }
 
+  const uint64_t record_block_count;  // For an inline write of two blocks.
   bool has_checkpointed = false;
 };
 
@@ -68,6 +70,15 @@ class Version4InlineDataTest : public InlineDataTest {
  protected:
   Version4InlineDataTest() : InlineDataTest(kJournalParityVersion) {}
 };
+
+class InlineRecordLayoutTest : public testing::WithParamInterface<FormatVersion>,
+                               public InlineDataTest {
+ protected:
+  InlineRecordLayoutTest() : InlineDataTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Versions, InlineRecordLayoutTest,
+                         testing::Values(kJournalParityVersion, kJournalBlockParityVersion));
 
 TEST_F(InlineDataTest, LoneWriteIsDurableAfterOneDeviceWrite) {
   for (uint64_t seed = 1; seed <= kRoundCount; ++seed) {
@@ -84,7 +95,7 @@ TEST_F(InlineDataTest, LoneWriteIsDurableAfterOneDeviceWrite) {
   }
 }
 
-TEST_F(Version4InlineDataTest, WriteBackStartsAfterTheAcknowledgement) {
+TEST_P(InlineRecordLayoutTest, WriteBackStartsAfterTheAcknowledgement) {
   world.run_for(1s);
   const uint64_t initial_bytes = store->get_statistics().device_written_bytes;
   const auto count_written_blocks = [&] {
@@ -94,8 +105,8 @@ TEST_F(Version4InlineDataTest, WriteBackStartsAfterTheAcknowledgement) {
   ASSERT_TRUE(append_operation(make_write({0, 2}, 1)));
   store->sync([&] { acknowledged_block_count = count_written_blocks(); });
   world.run_for(10ms);
-  EXPECT_EQ(acknowledged_block_count, 3);  // The record.
-  EXPECT_EQ(count_written_blocks(), 5);
+  EXPECT_EQ(acknowledged_block_count, record_block_count);
+  EXPECT_EQ(count_written_blocks(), record_block_count + 2);
 }
 
 TEST_F(InlineDataTest, LoneWriteCostsItsRecordAndItsSlots) {
@@ -187,11 +198,11 @@ TEST_F(InlineDataTest, ReplayKeepsLaterMergeInTheSameSlots) {
   EXPECT_TRUE(has_data({500, 2}, 2));
 }
 
-TEST_F(Version4InlineDataTest, AnyDamagedSectorOfTheRecordLosesNothing) {
-  for (size_t sector = 0; sector < 24; ++sector) {
+TEST_P(InlineRecordLayoutTest, AnyDamagedSectorOfTheRecordLosesNothing) {
+  for (size_t sector = 0; sector < record_block_count * 8; ++sector) {
     const uint64_t position = store->get_journal_sequence();
     commit_operation(make_write({0, 2}, sector + 1));
-    ASSERT_EQ(store->get_journal_sequence(), position + 3);
+    ASSERT_EQ(store->get_journal_sequence(), position + record_block_count);
     persist_applied_entries();
     overwrite_sector(geometry.journal.get_block(position + sector / 8), sector % 8);
     ASSERT_TRUE(restart_store());
@@ -214,10 +225,12 @@ TEST_F(Version4InlineDataTest, EntryWithTornInlineDataIsRemoved) {
   EXPECT_EQ(get_damaged_position(), LogPosition{});
 }
 
-TEST_F(Version4InlineDataTest, RecordWithFourAdjacentGarbledSectorsIsReadable) {
-  for (size_t first_sector = 0; first_sector + 4 <= 24; ++first_sector) {
+TEST_P(InlineRecordLayoutTest, RecordWithAdjacentGarbledSectorsIsReadable) {
+  const size_t garbled_count = GetParam() < kJournalBlockParityVersion ? 4 : 8;
+  const size_t sector_count = record_block_count * 8;
+  for (size_t first_sector = 0; first_sector + garbled_count <= sector_count; ++first_sector) {
     const uint64_t position = commit_record_and_crash(make_write({0, 2}, first_sector + 1));
-    for (size_t sector = first_sector; sector < first_sector + 4; ++sector) {
+    for (size_t sector = first_sector; sector < first_sector + garbled_count; ++sector) {
       overwrite_sector(geometry.journal.get_block(position + sector / 8), sector % 8);
     }
     ASSERT_TRUE(open_store());
