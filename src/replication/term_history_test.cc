@@ -300,6 +300,39 @@ TEST_F(TermHistoryTest, HolderThatAnsweredNoProbeSuppliesAWriteFromBeforeItsLast
   run_expected_failure([&] { expect_write_without_member_1({4, 2}); });
 }
 
+// Member 2 follows member 1 for 200 terms, during a partition between members 2 and 4.
+TEST_F(TermHistoryTest, HolderThatOnlyOneMemberHeardSuppliesAWriteFromBeforeItsLastTerm) {
+  raise_cluster_version();
+  skip_write_on_member_4();
+  is_dropped = [](NodeId source, NodeId destination, const Message& message) {
+    return (source != 1 && destination != 1) || std::holds_alternative<FetchRequest>(message);
+  };
+  alternate_primary_with(4);
+  get_member(2).lose_power();
+  alternate_primary_with(4);
+  isolated_ids = {1};
+  get_member(2).restart();
+  run_expected_failure([&] { expect_write_without_member_1({4, 2}); });
+}
+
+// Without a gap, no write depends on the silent member.
+TEST_F(TermHistoryTest, HistoryStaysBoundedThroughRestartsBesideASilentMember) {
+  get_member(2).lose_power();
+  for (size_t count = 1; count <= 2 * kTakeoverCount; ++count) {
+    ASSERT_TRUE(elect_primary(count % 2 == 0 ? 1 : 3));
+    world.run_for(50ms);
+    if (count % 20 == 0) {
+      world.run_for(1s);
+      get_member(3).lose_power();
+      get_member(3).restart();
+      world.run_for(10s);
+    }
+  }
+  for (const NodeId id : {1, 3}) {
+    EXPECT_LT(count_term_starts(id), 3 * GroupState::kMaxTermStarts) << "id=" << id;
+  }
+}
+
 TEST_F(TermHistoryTest, ReturningHolderDiscardsItsUncommittedWrite) {
   ASSERT_TRUE(write_block(1, 0, 1));
   world.run_for(100ms);
