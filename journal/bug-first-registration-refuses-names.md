@@ -13,5 +13,5 @@ whose marks are still the initial ones would need no field, but would be wrong a
 
 **Test.** `test_new_gateway_admits_plain_names_after_an_etcd_pause`.
 
-**Cost and limits.** The refusal remains if that process also restarts before any reply, or if a manager of release 0.3.0
+**Cost and limits.** The refusal remains if that process also restarts before any reply (`FirstRegistrationTest`, an expected failure), or if a manager of release 0.3.0
 handles either registration.

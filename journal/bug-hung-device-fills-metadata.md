@@ -21,4 +21,5 @@ An independent tester (a model) hung the devices of both backups, and deleted a 
 An independent reading (by a model) had checked the refusal only for safety.
 
 The refusal now also needs the metadata or the maps' memory to be above three quarters of their limit, and the member to have no uncommitted hedge.
-`SpareCoversTwoHungDevicesAfterASnapshotUpdate` fails without that. Above that usage, two control entries that precede the first write of such an outage still delay it until a device returns.
+`SpareCoversTwoHungDevicesAfterASnapshotUpdate` fails without that. Above that usage, two control entries that precede the first write of such an outage still delay it until a device returns
+(`SpareMetadataTest`, an expected failure). A leader sends a group no second snapshot update before the first has committed, so that test also restarts the manager.

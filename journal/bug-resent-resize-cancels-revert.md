@@ -10,4 +10,5 @@
 
 **Test.** `WaitingRequestTest.ResendOfAnEarlierResizeDoesNotCancelTheRevert`.
 
-**Cost and limits.** None. If a second resize has taken the stamp, the first one's resend still cancels the revert, which then fails without an effect.
+**Cost and limits.** None. If a second resize has taken the stamp, the first one's resend still cancels the revert, which then fails without an effect
+(`ResendOfTheFirstOfTwoResizesDoesNotCancelTheRevert`, an expected failure). After a second resize to a larger size, it did not.

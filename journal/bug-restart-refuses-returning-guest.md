@@ -25,7 +25,8 @@ not started its disk under one of the processes. A first version kept the file a
 **Fix.** The predecessor writes its id again once the successor has exited. That is safe only if the successor has served no volume whose region has this id, so the
 predecessor zeroes a region's id before it transfers the connection. It writes nothing after a refusal that precedes the offer, whose cause can be a hung disk.
 
-**Limits.** The names stay unclean if both processes die, or if the reload fails after a transfer. No test covers the zeroing before a transfer.
+**Limits.** The names stay unclean if both processes die, or if the reload fails after a transfer. Those are the expected failures of
+`test_plain_name_of_a_sole_guest_stays_clean_after_a_killed_reload`. In both, the successor may have served another client.
 
 The file was at first readable by all, which a test of permissions found. The next version replaced it durably, and an independent tester (a model) showed that a failed reload
 then stalled writes for 0.9 s on a slow system disk. It is now private and not synchronized. Only that tester's timed script shows the stall, so no test here does.

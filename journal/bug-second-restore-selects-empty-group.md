@@ -24,7 +24,8 @@ with all nodes up, since each disk that was replaced after the backup leaves an 
 The third cleared the mark by another merge. An independent tester (a model) showed that `node remove --force` then paused every standby and prune again
 (`AttachWaitsUntilOneNodeIsRemoved`).
 
-**Cost.** After a restore that two nodes miss, every unused volume waits for one of them, and so do its consistency group's snapshots.
+**Cost.** After a restore that two nodes miss, every unused volume waits for one of them, and so do its consistency group's snapshots
+(`RestoreUnusedPeerTest`, an expected failure). A volume that has joined the group after its creation counts as used.
 
 **Limits.** Nothing is marked if every silent node joined after the backup (`SilentReplacementOnNewNodesPreventsAnEmptyVolume`, an expected failure): no inventory
 tells such a node from a replaced disk. A restore without `catalog restore` runs no merge if every process with newer state is down (`SilentReplacementPreventsAnEmptyVolumeWithoutAMerge`, an expected failure).

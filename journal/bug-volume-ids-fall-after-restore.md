@@ -18,4 +18,5 @@ backup. A manifest has no time but its snapshot's, which a `backup restore` pres
 
 **Test.** `RestoreIdOrderTest`. Below version 5, a restart of the nodes still loses the id (`UnfinalizedRestoreIdOrderTest`, an expected failure).
 
-**Cost and limits.** About one write of the identity for each node and leadership. A volume that is created before any node of the deleted one has registered can still get a lower id.
+**Cost and limits.** About one write of the identity for each node and leadership. A volume that is created before any node of the deleted one has registered can still get a lower id
+(`RestoreSilentIdTest`, an expected failure). Nothing else knows that id, so the leader would have to refuse creations while nodes are silent.

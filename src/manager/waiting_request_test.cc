@@ -6,6 +6,7 @@
 #include <string>
 
 #include "manager/manager_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
@@ -108,6 +109,20 @@ TEST_F(WaitingRequestTest, ResendOfAnEarlierResizeDoesNotCancelTheRevert) {
   resume_quorum();
   EXPECT_EQ(failures_.at(1), "");
   EXPECT_EQ(failures_.at(2), "");
+}
+
+TEST_F(WaitingRequestTest, ResendOfTheFirstOfTwoResizesDoesNotCancelTheRevert) {
+  proto::ToManager resize =
+      start_background_request("resize_volume { name: 'v1' size_bytes: 17179869184 }");
+  resize.mutable_admin_request()->mutable_issue_clock()->set_next_id(get_volume(1).id() + 1);
+  world_.run_for(5s);
+  ASSERT_EQ(failures_.extract(1).mapped(), "");
+  ASSERT_EQ(get_failure("resize_volume { name: 'v1' size_bytes: 17179869184 }"), "");
+  start_waiting_revert();
+  resend_background_request(resize);
+  resume_quorum();
+  const std::string failure = failures_.at(2);
+  run_expected_failure([&] { EXPECT_EQ(failure, ""); });
 }
 
 TEST_F(WaitingRequestTest, TargetOfTheRevertCannotBeDeleted) {

@@ -2,6 +2,7 @@
 
 #include "replication/member/hedge_policy.h"
 #include "sim/scenarios/cluster_fixture.h"
+#include "simio/expected_failure.h"
 #include "store/test_corruption.h"
 
 namespace steadydisk::sim {
@@ -382,6 +383,45 @@ TEST_F(SpareScenarioTest, SpareCoversTwoHungDevicesAfterASnapshotUpdate) {
   start_write(1, 2);
   EXPECT_TRUE(wait_for_requests(100ms));
 }
+
+// The parameter is true if padding takes 80% of the backups' metadata space.
+class SpareMetadataTest : public SpareScenarioTest, public testing::WithParamInterface<bool> {
+ protected:
+  SpareMetadataTest() : SpareScenarioTest(/*node_count=*/4, /*device_size=*/8 << 20) {}
+};
+
+TEST_P(SpareMetadataTest, SpareCoversTwoHungDevicesAfterTwoSnapshotUpdates) {
+  ASSERT_TRUE(execute_request("create_snapshots { snapshot: 'a' }"));
+  ASSERT_TRUE(execute_request("create_snapshots { snapshot: 'b' }"));
+  for (NodeHost* node : {voters[1], voters[2]}) {
+    BlockStore& store = *node->get_store();
+    const uint64_t padding_bytes =
+        GetParam() ? store.get_statistics().metadata_limit_bytes / 5 * 4 : 0;
+    store.set_node_metadata(store.get_node_metadata() + std::string(padding_bytes, '\0'));
+  }
+  world.run_for(1s);
+  ASSERT_TRUE(write_chunk(0, 2));
+  stall_disk(*voters[1]);
+  stall_disk(*voters[2]);
+  for (const char* name : {"a", "b"}) {
+    ASSERT_TRUE(execute_request(
+        fmt::format("delete_snapshots {{ names {{ volume: 'v' snapshot: '{}' }} }}", name)));
+    world.run_for(600ms);
+  }
+  // A leader has one update of a group in flight, so its successor sends the second.
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  cluster.get_managers().front()->start();
+  ASSERT_TRUE(
+      world.run_until([&] { return find_member(*voters[0])->get_log_tail().size() == 2; }, 20s));
+  world.run_for(100ms);
+  start_write(1, 2);
+  const auto expect_reply = [&] { EXPECT_TRUE(wait_for_requests(5s)); };
+  GetParam() ? run_expected_failure(expect_reply) : expect_reply();
+  resume_disk(*voters[1]);
+  EXPECT_TRUE(wait_for_requests());
+}
+
+INSTANTIATE_TEST_SUITE_P(Usages, SpareMetadataTest, testing::Bool());
 
 TEST_F(SpareScenarioTest, NextAttachmentAndSnapshotContainASecuredWrite) {
   ASSERT_TRUE(secure_write(*voters[0]));
