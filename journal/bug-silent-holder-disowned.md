@@ -20,25 +20,40 @@ A peer's log ends between its last answer and the first probe that it has missed
 peer has answered counts, so a member that is cut off itself concludes nothing. Whatever makes that range uncertain extends it to the present: any
 query of the peer, an install, and a restart. The rule only keeps more terms, so the proofs of [the term history](bug-term-history.md) stand. No format changes.
 
-## What remains
+## A holder that follows unheard
 
-H can follow further terms while none of its messages reaches a member, as in a partial partition. That member then drops H's last term.
+H could still follow further terms while none of its messages reached a member, which then dropped H's last term. No rule that only selects terms closes that within
+a bound: its own log does not tell the member in which term H has stopped. So the second fix limits where H can stop, and passes that on.
 
-No bounded history closes this. Its own log does not tell P in which of the terms since H's last message H has stopped. For each of
-them, P must answer whether the committed term ends before H's position, which is the divergence, or not. That takes each term's end.
+| Rule | Test that fails without it |
+| --- | --- |
+| While some index lacks a second copy, a new primary starts a silent voter's stream paused. Any reply resumes the stream, and extends the range. | `HolderThatAnsweredNoProbeSuppliesAWriteFromBeforeItsLastTerm` |
+| A probe's reply has the sender's ranges for third members (`peer_end_indexes`, version 5). The receiver keeps those terms too, but does not report them. | `HolderThatOnlyOneMemberHeardSuppliesAWriteFromBeforeItsLastTerm` |
+| The range includes the cached entries, amid which a returning member can stop. | `HolderThatStopsAmidCachedEntriesSuppliesItsWrite` |
+| A member is not the second holder of its own last term. | `RandomTermHistoryTest` |
+| A joint configuration extends the range. | None |
+
+No rule changes what commits or who may vote. `RandomTermHistoryTest` draws one-way partitions, restarts and takeovers, and requires that the others know H's last term.
+It found the fourth case, in 51 of 2,000 seeds: H returned and answered a probe before its install, so P dropped the very term that the install needed. All 2,000 pass with that rule.
+This is evidence, and not a proof. The Spin model has no such ranges.
+
+A node of release 0.3.0 follows none of these rules (`HolderThatOnlyAnOlderReleaseHeardSuppliesItsWrite`, an expected failure).
 
 | Option | Why not |
 | --- | --- |
 | Keep every term while a silent peer has not matched it and an index lacks a second copy | Complete, and shorter. But a pending repair lasts as long as the outage, and the history is in each install, probe and checkpoint. `TermHistoryTest` bounds it in exactly that state. |
 | H supplies the indexes below its last known term | It omits a version that a dropped write has replaced. |
+| Only the paused stream | It passed the one test that existed, but not a plain partition between H and G, where P still feeds H. |
+| Report the ranges as `missing_indexes`, without a new field | Each member then takes the other's report for a gap, and keeps reporting. The history grew to 118 terms against a bound of 96, and a diverged member stalled the last quorum. |
 | H refuses the install | It stalls the last quorum, and G still cannot trust it. |
 
 ## Tests
 
 Three cases of `TermHistoryTest` fail without the fix: `ReturningHolderSuppliesAWriteFromBeforeItsLastTerm`, one with restarts of the others, and one in which
-H returns between two probes. A fourth fails if an install does not extend the range. `HolderThatAnsweredNoProbeSuppliesAWriteFromBeforeItsLastTerm` is the expected failure.
+H returns between two probes. A fourth fails if an install does not extend the range.
 
 ## Cost
 
 Only while a group has both a silent member and a gap or a pending repair: about 10 terms of 16 bytes for each silent member, also on a full store, and about 36 more
-for each restart or install. A member that keeps sending queries without catching up costs 16 bytes for each takeover.
+for each restart or install. A member that keeps sending queries or replies without catching up costs 16 bytes for each takeover.
+In that state, a silent voter that returns at a takeover gets its first entry up to one probe later, after about 30 ms. A probe's reply has 4 more bytes, and 16 for each range.

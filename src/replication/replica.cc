@@ -305,6 +305,7 @@ void Replica::handle_message(ChannelId channel, InstallRequest&& request) {
 }
 
 void Replica::handle_message(ChannelId /*channel*/, const AppendReply& reply) {
+  history_trimmer_.record_contact(reply.header.sender.id);
   if (primary_ && reply.term > context_.get_promised_term()) {
     count_rare_path<"replication.deposed_by_backup">();
     promise_term(reply.term, {});

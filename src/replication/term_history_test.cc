@@ -1,3 +1,7 @@
+#include <array>
+#include <set>
+#include <utility>
+
 #include "replication/group_fixture.h"
 #include "simio/expected_failure.h"
 
@@ -285,7 +289,7 @@ TEST_F(TermHistoryTest, HolderThatHasBrieflyReturnedSuppliesItsWrite) {
   EXPECT_TRUE(has_data(4, 0, 1));
 }
 
-// Member 2 follows 200 terms, and no other member learns how far it has come.
+// Member 2 receives the messages of 200 terms, and no other member hears it.
 TEST_F(TermHistoryTest, HolderThatAnsweredNoProbeSuppliesAWriteFromBeforeItsLastTerm) {
   raise_cluster_version();
   skip_write_on_member_4();
@@ -297,7 +301,7 @@ TEST_F(TermHistoryTest, HolderThatAnsweredNoProbeSuppliesAWriteFromBeforeItsLast
   alternate_primary_with(4);
   isolated_ids = {1};
   get_member(2).restart();
-  run_expected_failure([&] { expect_write_without_member_1({4, 2}); });
+  expect_write_without_member_1({4, 2});
 }
 
 // Member 2 follows member 1 for 200 terms, during a partition between members 2 and 4.
@@ -312,8 +316,103 @@ TEST_F(TermHistoryTest, HolderThatOnlyOneMemberHeardSuppliesAWriteFromBeforeItsL
   alternate_primary_with(4);
   isolated_ids = {1};
   get_member(2).restart();
+  expect_write_without_member_1({4, 2});
+}
+
+// Release 0.3.0 reports no peer_end_indexes.
+TEST_F(TermHistoryTest, HolderThatOnlyAnOlderReleaseHeardSuppliesItsWrite) {
+  raise_cluster_version();
+  skip_write_on_member_4();
+  is_dropped = [this](NodeId source, NodeId destination, const Message& message) {
+    if (const auto* reply = std::get_if<HeldIndexReply>(&message); reply && source == 1) {
+      get_member(destination)
+          .deliver_message(source, HeldIndexReply{reply->header, reply->applied_position,
+                                                  reply->missing_indexes});
+      return true;
+    }
+    return (source != 1 && destination != 1) || std::holds_alternative<FetchRequest>(message);
+  };
+  alternate_primary_with(4);
+  get_member(2).lose_power();
+  alternate_primary_with(4);
+  isolated_ids = {1};
+  get_member(2).restart();
   run_expected_failure([&] { expect_write_without_member_1({4, 2}); });
 }
+
+TEST_F(TermHistoryTest, HolderThatStopsAmidCachedEntriesSuppliesItsWrite) {
+  raise_cluster_version();
+  skip_write_on_member_4();
+  for (const NodeId id : {1, 4}) {
+    get_member(id).get_context().options.log_cache_bytes = 1 << 20;
+  }
+  isolated_ids = {2};
+  const LogIndex stop_index = watermark.index + kTakeoverCount / 2;
+  for (size_t count = 0; count < kTakeoverCount; ++count) {
+    ASSERT_TRUE(elect_primary(count % 2 == 0 ? 4 : 1));
+    world.run_for(50ms);
+  }
+  isolated_ids.clear();
+  is_dropped = [=](NodeId, NodeId destination, const Message& message) {
+    const auto* request = std::get_if<AppendRequest>(&message);
+    return is_any_of<FetchRequest, InstallRequest>(message) ||
+           (destination == 2 && request && request->entry && request->previous.index >= stop_index);
+  };
+  ASSERT_TRUE(world.run_until(
+      [&] {
+        return get_member(2).get_stored().get_applied_state().head.position.index == stop_index;
+      },
+      1s));
+  world.run_for(2s);
+  drop_messages<FetchRequest>();
+  get_member(2).lose_power();
+  alternate_primary_with(4);
+  isolated_ids = {1};
+  get_member(2).restart();
+  expect_write_without_member_1({4, 2});
+}
+
+class RandomTermHistoryTest : public TermHistoryTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RandomTermHistoryTest, OthersKnowTheLastTermOfAHolderThroughPartitionsAndRestarts) {
+  constexpr std::array<NodeId, 3> kVoterIds{1, 2, 4};
+  Random random(GetParam());
+  const auto draw_voter = [&] { return kVoterIds.at(random.draw_bits() % kVoterIds.size()); };
+  raise_cluster_version();
+  skip_write_on_member_4();
+  for (int phase = 0; phase < 12; ++phase) {
+    std::set<std::pair<NodeId, NodeId>> blocked_links;
+    for (uint64_t count = random.draw_bits() % 8; count > 0; --count) {
+      const NodeId other_id = draw_voter();
+      blocked_links.insert(random.draw_bits() % 2 == 0 ? std::pair<NodeId, NodeId>{2, other_id}
+                                                       : std::pair{other_id, draw_voter()});
+    }
+    is_dropped = [=](NodeId source, NodeId destination, const Message& message) {
+      return blocked_links.contains({source, destination}) ||
+             std::holds_alternative<FetchRequest>(message);
+    };
+    if (random.draw_bits() % 4 == 0) {
+      TestMember& member = get_member(draw_voter());
+      member.lose_power();
+      member.restart();
+    }
+    const Duration interval = 10ms * (1 << (random.draw_bits() % 7));
+    for (uint64_t count = random.draw_bits() % 200; count > 0; --count) {
+      const NodeId id = draw_voter();
+      wait_for_commit(send_operation(id, Barrier{}, get_status(id).term), 100ms);
+      world.run_for(interval);
+      const LogIndex index = get_member(2).get_stored().get_applied_state().head.position.index;
+      for (const NodeId other_id : {1, 4}) {
+        const GroupState& state = get_member(other_id).get_stored().get_applied_state();
+        ASSERT_TRUE(index > state.head.position.index || state.find_term(index))
+            << "phase=" << phase << " other_id=" << other_id << " index=" << index;
+      }
+    }
+  }
+}
+
+// Each of these fails without one of the rules of HistoryTrimmer.
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomTermHistoryTest, testing::Values(1, 3, 15, 26, 41, 883));
 
 // Without a gap, no write depends on the silent member.
 TEST_F(TermHistoryTest, HistoryStaysBoundedThroughRestartsBesideASilentMember) {

@@ -153,8 +153,11 @@ struct HeldIndexReply {
   PeerHeader header;
   LogPosition applied_position;  // Durably applied.
   IntervalSet missing_indexes;   // Of the member's gaps and pending repairs.
+  // Of the terms in which a third member's log can end. The receiver may not hear that member.
+  IntervalSet peer_end_indexes;
 
   STEADYDISK_FIELDS(header, applied_position, missing_indexes)
+  STEADYDISK_FIELDS_SINCE(5, peer_end_indexes)
 };
 
 struct VoteRequest {

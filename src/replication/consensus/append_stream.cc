@@ -24,7 +24,8 @@ AppendStream::AppendStream(MemberContext& context, Term term, Member backup, Log
       term_(term),
       backup_(backup),
       next_index_(next_index),
-      window_start_index_(next_index - 1) {}
+      window_start_index_(next_index - 1),
+      is_paused_(context.must_await_reply(backup.id)) {}
 
 void AppendStream::send_entries() {
   const ReplicaLog& log = context_->log;

@@ -33,6 +33,12 @@ IntervalSet list_lacking_indexes(const MemberContext& context) {
   return indexes;
 }
 
+void insert_indexes(IntervalSet& target, const IntervalSet& indexes) {
+  for (const Interval interval : indexes.get_intervals()) {
+    target.insert(interval);
+  }
+}
+
 }  // namespace
 
 bool HistoryTrimmer::has_excess_terms() const {
@@ -82,30 +88,43 @@ void HistoryTrimmer::send_probes() {
 
 HeldIndexReply HistoryTrimmer::report_held_indexes(MemberId receiver_id) {
   context_.flush_applied_entries();
-  return {context_.make_header(receiver_id), context_.log.get_applied_state().head.position,
-          list_lacking_indexes(context_)};
+  HeldIndexReply reply{.header = context_.make_header(receiver_id),
+                       .applied_position = context_.log.get_applied_state().head.position,
+                       .missing_indexes = list_lacking_indexes(context_)};
+  for (const Member& member : context_.list_version_sources()) {
+    if (member.id != receiver_id) {
+      insert_indexes(reply.peer_end_indexes, list_end_indexes(member.id));
+    }
+  }
+  return reply;
 }
 
 void HistoryTrimmer::handle_reply(const HeldIndexReply& reply) {
   const std::vector<Member> peers = context_.list_version_sources();
   if (!contains_member(peers, reply.header.sender.id) || !reply.missing_indexes.is_valid() ||
+      !reply.peer_end_indexes.is_valid() ||
       context_.log.contradicts_commit(reply.applied_position)) {
     return;
   }
   std::erase_if(peers_, [&](const auto& entry) { return !contains_member(peers, entry.first); });
   peers_[reply.header.sender.id] = {.matched_index = reply.applied_position.index,
-                                    .has_answered = true};
+                                    .has_answered = true,
+                                    .peer_end_indexes = reply.peer_end_indexes};
   for (const Member& member : peers) {
     if (PeerProgress& peer = peers_[member.id]; !peer.has_answered && !peer.silence_index) {
       peer.silence_index = std::max(context_.log.get_commit_index(), reply.applied_position.index);
     }
   }
+  // With over three voters, a primary and its backup can both be out of this member's reach.
+  if (context_.log.get_head().membership.is_joint()) {
+    clear_silence_indexes();
+  }
   const IntervalSet indexes =
       list_held_indexes(reply.applied_position.index, reply.missing_indexes);
-  for (const Interval interval : indexes.get_intervals()) {
-    peer_indexes_.insert(interval);
-  }
-  peer_prefix_end_ = std::max(peer_prefix_end_, find_prefix_end(indexes));
+  insert_indexes(peer_indexes_, indexes);
+  // The sender remains a holder only while its last term is known, so it cannot vouch for that one.
+  peer_prefix_end_ =
+      std::max(peer_prefix_end_, std::min(find_prefix_end(indexes), reply.applied_position.index));
   drop_terms();
 }
 
@@ -129,14 +148,34 @@ LogIndex HistoryTrimmer::get_matched_index() const {
   return index;
 }
 
-bool HistoryTrimmer::may_peer_end_in_term(const std::vector<LogPosition>& starts,
-                                          size_t offset) const {
-  const LogIndex margin_index = starts[offset - std::min(offset, kSilenceMarginTermCount)].index;
-  return std::ranges::any_of(peers_, [&](const auto& entry) {
-    const PeerProgress& peer = entry.second;
-    return starts[offset + 1].index > peer.matched_index &&
-           (!peer.silence_index || margin_index <= *peer.silence_index);
-  });
+LogIndex HistoryTrimmer::get_replicated_prefix_end() const {
+  return std::min(find_prefix_end(own_indexes_), peer_prefix_end_);
+}
+
+IntervalSet HistoryTrimmer::list_end_indexes(MemberId member_id) const {
+  const auto entry = peers_.find(member_id);
+  const PeerProgress peer = entry != peers_.end() ? entry->second : PeerProgress{};
+  const std::vector<LogPosition>& starts = context_.log.get_applied_state().term_starts;
+  IntervalSet indexes;
+  for (size_t offset = 0; offset < starts.size(); ++offset) {
+    const LogIndex end = offset + 1 < starts.size() ? starts[offset + 1].index
+                                                    : context_.log.get_applied_index() + 1;
+    const LogIndex margin_index = starts[offset - std::min(offset, kSilenceMarginTermCount)].index;
+    // A member that returns can stop at any of the cached entries.
+    if (starts[offset].term != 0 && end > peer.matched_index &&
+        (!peer.silence_index || margin_index <= *peer.silence_index ||
+         end > context_.log.get_base_index())) {
+      indexes.insert({starts[offset].index, end});
+    }
+  }
+  return indexes;
+}
+
+bool HistoryTrimmer::must_await_reply(MemberId member_id) const {
+  const auto peer = peers_.find(member_id);
+  const LogIndex term_start = context_.log.get_applied_state().term_starts.back().index;
+  return peer != peers_.end() && peer->second.silence_index.value_or(term_start) < term_start &&
+         get_replicated_prefix_end() < term_start;
 }
 
 void HistoryTrimmer::drop_terms() {
@@ -145,7 +184,12 @@ void HistoryTrimmer::drop_terms() {
   // No acknowledged entry depends on these terms, so they do not use the metadata's reserve.
   const bool keeps_unmatched_terms =
       context_.node.store.get_space_level() == SpaceLevel::kAvailable;
-  const LogIndex replicated_prefix_end = std::min(find_prefix_end(own_indexes_), peer_prefix_end_);
+  const LogIndex replicated_prefix_end = get_replicated_prefix_end();
+  IntervalSet peer_end_indexes;
+  for (const auto& [member_id, peer] : peers_) {
+    insert_indexes(peer_end_indexes, list_end_indexes(member_id));
+    insert_indexes(peer_end_indexes, peer.peer_end_indexes);
+  }
   size_t unmatched_count = 0;
   const std::vector<LogPosition> starts = context_.log.get_applied_state().term_starts;
   for (size_t offset = 0; offset + GroupState::kMaxTermStarts < starts.size(); ++offset) {
@@ -157,7 +201,7 @@ void HistoryTrimmer::drop_terms() {
         ++unmatched_count <= kMaxUnmatchedTermCount) {
       continue;
     }
-    if (indexes.end > replicated_prefix_end && may_peer_end_in_term(starts, offset)) {
+    if (indexes.end > replicated_prefix_end && peer_end_indexes.contains(indexes.begin)) {
       continue;
     }
     if (replicated_indexes.contains_all({indexes})) {

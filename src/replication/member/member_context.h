@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "replication/member/node_context.h"
@@ -27,6 +28,8 @@ struct MemberContext {
   Member primary_hint;
   // A role calls it after a change that no message or log sync caused. It can destroy the role.
   Callback<> on_change;
+  // True if a primary must send that voter no entry until it has replied. See HistoryTrimmer.
+  std::function<bool(MemberId)> must_await_reply;
 
   const ReplicaMetadata& get_metadata() const { return stored.get_metadata(); }
   template <typename Function>
