@@ -26,6 +26,30 @@ The third cleared the mark by another merge. An independent tester (a model) sho
 
 **Cost.** After a restore that two nodes miss, every unused volume waits for one of them, and so do its consistency group's snapshots.
 
-**Limits.** Nothing is marked if every silent node joined after the backup (`SilentReplacementOnNewNodesPreventsAnEmptyVolume`, an expected failure): no inventory
-tells such a node from a replaced disk. A restore without `catalog restore` runs no merge if every process with newer state is down (`SilentReplacementPreventsAnEmptyVolumeWithoutAMerge`, an expected failure).
-The leader then sees what it would after a failover. Applying the rule there would block new volumes after each failover with two nodes down.
+**What a restore cannot see.** Nothing is marked if every silent node joined after the backup (`SilentReplacementOnNewNodesPreventsAnEmptyVolume`): no inventory
+tells such a node from a replaced disk. A restore without `catalog restore` runs no merge if every process with newer state is down (`SilentReplacementPreventsAnEmptyVolumeWithoutAMerge`).
+The catalog and the two surviving members then equal those after a plain failover with the other nodes down, where the new volume must attach. So no rule of the restored leader covers that.
+
+## Prevention at the replacement
+
+Both cases need two voters of the abandoned group to outlive the first write to its replacement. The leader that replaces the group can exclude that.
+
+**Fix.** The replacement's record lists the abandoned voters (`abandoned_voters`), and it does not become ready while two of them may exist. A voter is gone once its node is up, is
+not late and does not report it, or has been removed or replaced. One voter alone never confirms a record, so every restore then refuses the attach.
+
+- A creation that times out during the wait keeps its volume. Its repetition would otherwise put the data under a new id, and a restore would give the name to the empty volume.
+- A merge makes a volume ready once its groups have members, so it marks such a group like one from the backup (`MergeDoesNotEndTheWait`).
+
+**A first version** waited only for groups that a former leader had placed, since only those can be ready in a backup. A scenario then showed the same wrong answer after a single
+restore (`AbandonedOwnGroupTest`): the backup has the unfinished group, and the restored leader finishes it. The rule now covers every replacement.
+
+**Rejected without a prototype.** Deleting the voters before the record changes needs no new field, but a group could become ready while its deletion is in flight. Finishing an inherited
+group with two voters would leave a creation waiting on a hung device.
+
+**Tests.** `AbandonedGroupTest` and `AbandonedOwnGroupTest`. `RestoreReplacedGroupsTest` now removes the field, as if 0.3.0 had replaced the group, and its assertions are unchanged.
+
+**Cost.** If two nodes of a new group fail before it is ready, or up to `node_timeout` before its placement, the creation or resize waits until one returns or is removed. It formerly finished on other nodes.
+Had the request come some seconds earlier, the group would lack a quorum for as long. With one failed node, a replacement takes one more catalog write, and at most one sweep of 250 ms.
+
+**Limits.** Earlier releases do not wait, so the two tests above remain expected failures for their replacements. `upgrade finalize` needs a report of every node, which deletes what those have left.
+A deleted voter counts as gone even if a replaced disk, an old image or a power loss brings it back, and it is deleted again when its node next reaches a manager.

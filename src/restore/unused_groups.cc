@@ -17,10 +17,11 @@ UnusedGroups::UnusedGroups(const CatalogContents& catalog,
     recorded_epochs_[id] =
         was_incomplete ? volume.incomplete_merge().snapshot_epoch() : volume.snapshot_epoch();
     for (size_t index = 0; is_continuation && index < records.groups.size(); ++index) {
-      if (const uint64_t group_id = records.groups[index].id();
+      // A merge makes a new group ready without the wait for its abandoned voters.
+      if (const proto::GroupRecord& group = records.groups[index];
           (!was_incomplete && index < records.get_ready_group_count()) ||
-          group_id >= cluster.next_id_after_merge()) {
-        confirmed_group_ids_.insert(group_id);
+          (group.id() >= cluster.next_id_after_merge() && group.abandoned_voters().empty())) {
+        confirmed_group_ids_.insert(group.id());
       }
     }
   }

@@ -79,6 +79,23 @@ bool is_spare_awaited(const GroupEntry& group) {
   return group.record.has_spare() && group.spare_report == SpareReport::kNone;
 }
 
+// A catalog backup may list the abandoned group, and its restore would serve that empty group if
+// two voters remained. So the replacement becomes ready only once at most one can exist. See
+// journal/bug-second-restore-selects-empty-group.md.
+void update_abandoned_voters(ClusterState& state, GroupEntry& group) {
+  const auto may_exist = [&](const proto::MemberRecord& voter) {
+    const NodeState& node = state.get_node(voter.node_id());
+    return !node.record.is_replaced() &&
+           (!node.is_up() || node.is_late || node.replicas.contains(voter.id()));
+  };
+  if (!group.record.abandoned_voters().empty() &&
+      std::ranges::count_if(group.record.abandoned_voters(), may_exist) < 2) {
+    proto::GroupRecord record = group.record;
+    record.clear_abandoned_voters();
+    state.update_group(group, std::move(record));
+  }
+}
+
 // The silent target of a move keeps its partial copy for member_timeout.
 bool awaits_move_target(const LeaderContext& context, const proto::GroupRecord& group) {
   const proto::MemberRecord* target = find_interrupted_move(group);
@@ -222,16 +239,20 @@ void GroupReconciler::run_sweep() {
 // An unused group that has lost a member, or waits for a stalled node, is placed anew.
 // Hence first members are created only while the record still lists the first voters.
 void GroupReconciler::reconcile_new_group(GroupEntry& group) {
+  update_abandoned_voters(state_, group);
+  const bool awaits_deletions = !group.record.abandoned_voters().empty();
   const GroupHealth health = assess_group(state_, group);
   const bool has_lost_member =
       std::ranges::any_of(health.voters, &MemberHealth::is_gone) ||
       (group.record.has_spare() && assess_spare(state_, group) <= MemberCondition::kDown);
   const std::vector<NodeId> stalled_node_ids = list_stalled_nodes(group, health);
-  if ((has_lost_member || !stalled_node_ids.empty()) && is_group_unused(state_, group)) {
+  if ((has_lost_member || !stalled_node_ids.empty()) && !awaits_deletions &&
+      is_group_unused(state_, group)) {
     if (Result<proto::GroupRecord> record = planner_.plan_new_group(stalled_node_ids)) {
       count_rare_path<"manager.new_group_placed_again">();
       std::vector<Member> members = make_members(group.record.voters());
       visit_spares(group.record, [&](const auto& spare) { members.push_back(make_member(spare)); });
+      *record->mutable_abandoned_voters() = group.record.voters();
       state_.update_group(group, std::move(*record));
       for (const Member member : members) {
         nodes_.delete_replica(member);
@@ -246,6 +267,9 @@ void GroupReconciler::reconcile_new_group(GroupEntry& group) {
   create_members(group, health);
   if (group.volume->record.has_revert()) {
     return;  // A revert covers only the groups that were ready at its start.
+  }
+  if (awaits_deletions) {
+    return;
   }
   if (group.commits[GroupEntry::kBarrier].committed != 0) {
     finish_volume_operations(*group.volume);  // It may have waited for a revert.

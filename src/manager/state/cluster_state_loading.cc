@@ -116,6 +116,7 @@ Result<> ClusterState::load_stripe(proto::StripeRecord stripe) {
         !std::ranges::all_of(record.voters(), has_known_node) ||
         !std::ranges::all_of(record.retired(), has_known_node) ||
         !std::ranges::all_of(record.retired_spares(), has_known_node) ||
+        !std::ranges::all_of(record.abandoned_voters(), has_known_node) ||
         (record.has_spare() && !has_known_node(record.spare())) ||
         record.spare_change_count() > record.generation()) {
       return make_load_error(stripe);

@@ -324,6 +324,16 @@ std::string describe_stalled_volume(const ClusterState& state, const VolumeState
         2) {
       return describe_missing_quorum(state, group, health);
     }
+    if (!group.is_ready() && !group.record.abandoned_voters().empty()) {
+      std::vector<std::string> names;
+      for (const proto::MemberRecord& voter : group.record.abandoned_voters()) {
+        names.push_back(state.get_node(voter.node_id()).record.name());
+      }
+      return fmt::format(
+          "two of the nodes {} must first delete an abandoned group; start them, or use `node "
+          "remove --force`",
+          format_name_list(names));
+    }
   }
   return "its nodes have not answered";
 }

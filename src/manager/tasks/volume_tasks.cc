@@ -225,8 +225,9 @@ class CreateVolumeTask final : public AdminTask {
       const Result<> capacity = context_.planner.check_capacity(1);
       std::string cause =
           capacity ? describe_stalled_volume(state_, *volume) : capacity.error().message;
+      // A repetition under a new id would evade the wait for the abandoned voters.
       if (!std::ranges::all_of(volume->groups, [&](const GroupEntry& group) {
-            return is_group_unused(state_, group);
+            return is_group_unused(state_, group) && group.record.abandoned_voters().empty();
           })) {
         return fmt::format("volume '{}' is still being created: {}", record_.name(), cause);
       }

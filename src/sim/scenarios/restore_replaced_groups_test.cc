@@ -29,6 +29,7 @@ class RestoreReplacedGroupsTest : public RestoreEvidenceFixture {
     };
     ASSERT_TRUE(world.run_until(is_replaced, 60s));
     world.get_network().set_partitioned(original_nodes[1]->get_name(), "manager0", true);
+    clear_abandoned_voters();
     world.run_for(30s);
     ASSERT_TRUE(attach_volume("w"));
     volume = open_export("w");
@@ -36,6 +37,17 @@ class RestoreReplacedGroupsTest : public RestoreEvidenceFixture {
     detach_volume("w");
     set_backup(later_backup);
     mark_backup();
+  }
+
+  // As if release 0.3.0 had replaced the group, which does not wait for the deletions.
+  void clear_abandoned_voters() {
+    cluster.get_managers().front()->crash(CrashKind::kKill);
+    world.run_for(1s);
+    for (proto::StripeRecord stripe : list_records<proto::StripeRecord>("stripe")) {
+      stripe.mutable_groups(0)->clear_abandoned_voters();
+      put_record(stripe);
+    }
+    cluster.get_managers().front()->start();
   }
 
   void restore_with_original_members() {
