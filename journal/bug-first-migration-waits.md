@@ -25,6 +25,11 @@ committed one, where a restored catalog does not recognize it as lost.
 
 A source that stops during the renewal itself still fails the migration.
 
+A later attempt also skipped the renewal if the source reported that it reaches no quorum of some group. A
+migration 10 s after the partition then started, but one at its beginning still failed, since that report
+takes 3 s. It was undone: it gives up the protection against a lost grant for a guest whose I/O is stalled,
+and which therefore needs `gateway fence` anyway.
+
 ## Test
 
 `UnfinalizedRestoreGrantTest.FirstMigrationAfterAnUpgradeLeavesASourceThatHasJustPaused`.

@@ -13,6 +13,9 @@ ignore at `kAvailable`, so no format changes. The manager admits a restore by th
 restore leaves no volume. The progress reports of every import are refused from 90% on, where its snapshot would be refused.
 
 Refusing the revert itself was rejected: the manager does not know which blocks differ, and an upper bound would refuse most reverts of large volumes.
+A later attempt confirmed that. It refused a revert from 90% on if the bytes that only snapshots hold exceeded [the budget](bug-small-revert-stalls.md). `LargeRevertIsRefusedOnNearlyFullNodes` then passed, but
+`RevertThatAddsNoDataFinishesOnNearlyFullNodes`, `SmallRevertsFinishOnNearlyFullNodes` and `RevertThatOnlyReplacesUnsharedDataFinishesOnFullNodes` were refused too, so it was undone. A fix needs a new
+request, with which each primary counts the blocks that the revert would add.
 
 **Tests.** `FullClusterOperationTest.StalledRevertLeavesSpaceForOtherVolumes` and `test_restore_that_does_not_fit_is_refused`.
 `RevertThatAddsNoDataFinishesOnNearlyFullNodes` guards the exception. The fixture's stalled revert now starts 1 MiB below that limit, instead of 1 MiB below the write limit.

@@ -18,4 +18,8 @@ in that consistency group. The error says that another revert discards the prese
 After an attach in the second, the completed revert would discard acknowledged writes, or half of the group would stay reverted.
 
 A snapshot alone would be safe from the revert. But it also waits, without any revert, until each volume of the consistency group has reported to a new leader, since a lost catalog may have issued its epoch to the
-silent one. Skipping epochs for that case was not attempted. `VolumeWithoutAQuorumDoesNotBlockASnapshotOfItsPeer` remains an expected failure.
+silent one. `VolumeWithoutAQuorumDoesNotBlockASnapshotOfItsPeer` remains an expected failure.
+
+**A failed attempt.** A snapshot ignored the doubt, and the unconfirmed peers that it does not name. That test and every existing test of restores then passed, but a new scenario lost data
+(`SnapshotOfAPeerKeepsALostSnapshotOfASilentVolume`). The snapshot raises the epoch in the silent peer's record, so its returning voters no longer looked newer, and the next update deleted their
+snapshot. Skipping epochs hides that evidence too. Marking the peer's record as incomplete would keep it, but starts a merge after a plain failover, which pauses retention and standbys. The change was undone.

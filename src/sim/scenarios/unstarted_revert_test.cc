@@ -100,5 +100,30 @@ TEST_F(UnstartedRevertTest, VolumeWithoutAQuorumDoesNotBlockASnapshotOfItsPeer) 
   });
 }
 
+// Only the silent voters of "b" know the epoch of its snapshot, which "a" must not issue again.
+TEST_F(UnstartedRevertTest, SnapshotOfAPeerKeepsALostSnapshotOfASilentVolume) {
+  std::vector<NodeHost*> a_nodes;
+  std::vector<NodeHost*> b_nodes;
+  do {
+    ASSERT_TRUE(execute_request("delete_volumes { names: ['a', 'b'] if_exists: true }"));
+    ASSERT_TRUE(execute_request(
+        "create_volumes { names: ['a', 'b'] size_bytes: 4194304 consistency_group: 'g' }"));
+    a_nodes = list_group_nodes(get_volume("a").groups(0), 3);
+    b_nodes = list_group_nodes(get_volume("b").groups(0), 3);
+  } while (std::ranges::find_first_of(a_nodes, b_nodes) != a_nodes.end());
+  ASSERT_TRUE(execute_request("create_snapshots { consistency_group: 'g' snapshot: 'first' }"));
+  world.run_for(5s);
+  take_backup();
+  crash_nodes(a_nodes);
+  ASSERT_TRUE(execute_request("create_snapshots { names { volume: 'b' snapshot: 'lost' } }"));
+  crash_nodes(b_nodes);
+  start_restore();
+  std::ranges::for_each(a_nodes, &Host::start);
+  wait_for_merge();
+  (void)execute_request("create_snapshots { names { volume: 'a' snapshot: 's' } }");
+  ASSERT_NO_FATAL_FAILURE(start_nodes(b_nodes));
+  EXPECT_EQ(execute_request("list_snapshots { volume: 'b' }").value().snapshots_size(), 2);
+}
+
 }  // namespace
 }  // namespace steadydisk::sim
