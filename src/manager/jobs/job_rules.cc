@@ -133,6 +133,20 @@ void prepare_verification(const RepositoryTable::Entry& repository, proto::Verif
   }
 }
 
+// Adds the newest backup of each selected lineage, since release 0.3.0 indexes none.
+void prepare_listing(const RepositoryTable::Entry& repository, const proto::ListBackups& request,
+                     proto::JobAssignment& assignment) {
+  const std::string prefix = make_id_prefix(request.selection(), request.first_shard());
+  for (const auto& [volume_id, lineage] : repository.lineages) {
+    if (lineage.has_newest_backup() &&
+        (is_sharded(request.selection()) ? lineage.name() >= prefix
+                                         : lineage.name().starts_with(prefix))) {
+      (*assignment.mutable_lineages())[lineage.name()].add_backup_job_numbers(
+          lineage.newest_backup().job_number());
+    }
+  }
+}
+
 void forget_damaged_backups(JobContext& context, const proto::Job& job,
                             const proto::JobResult& result) {
   std::map<std::string, std::set<uint64_t>> numbers;  // By lineage.
@@ -320,10 +334,13 @@ void submit_job(JobContext& context, proto::Job job, uint64_t batch_id) {
                                         : (job.has_restore() ? 0 : kBatchDeadlineSeconds);
   int64_t deadline = context.leader.get_unix_seconds() + remaining_seconds;
   std::string warning;
+  std::string last_error;
   for (const proto::JobVolume& named : job.volumes()) {
     const VolumeState* volume = context.leader.state.find_volume(named.lineage_volume_id());
     if (volume != nullptr && job.has_backup()) {
-      context.repositories.add_lineage(job.repository(), volume->record);
+      register_lineage(context, job.repository(), [&] {
+        return context.repositories.add_lineage(job.repository(), volume->record);
+      });
     }
     if (job.schedule().empty()) {
       continue;
@@ -338,12 +355,21 @@ void submit_job(JobContext& context, proto::Job job, uint64_t batch_id) {
               job.schedule(), format_job_subject(older->record.job()));
           spdlog::warn("{}", warning);
         }
+        if (older->record.job().repository() == job.repository() && last_error.empty()) {
+          last_error = older->record.last_error();
+        }
         context.queue.finish_job(*older, {});
       }
     }
   }
   deadline = order_waiting_jobs(context, job, deadline);
-  context.queue.add_job(std::move(job), batch_id, deadline).warning = std::move(warning);
+  JobEntry& entry = context.queue.add_job(std::move(job), batch_id, deadline);
+  entry.warning = std::move(warning);
+  // Only a success ends a failure. The failure_count restarts, since it changes what attempts do.
+  if (!last_error.empty()) {
+    entry.record.set_last_error(std::move(last_error));
+    context.leader.state.get_writer().put_record(entry.record);
+  }
 }
 
 Result<> prepare_attempt(JobContext& context, proto::JobRecord& record,
@@ -358,6 +384,9 @@ Result<> prepare_attempt(JobContext& context, proto::JobRecord& record,
       .and_then([&](const RepositoryTable::Entry* repository) {
         if (job.has_verify()) {
           prepare_verification(*repository, *job.mutable_verify(), assignment);
+        }
+        if (job.has_list()) {
+          prepare_listing(*repository, job.list(), assignment);
         }
         Result<> result = job.has_prune()
                               ? prepare_prune(repository->record, schedule, *job.mutable_prune())
