@@ -162,26 +162,13 @@ void ControlServer::handle_message(ConnectionId id, const Message& message) {
     return;
   }
   peer.last_message_time = runtime_.loop.get_time();
-  const PeerIdentity caller = peer.identity != nullptr
-                                  ? identify_caller(*peer.identity, request->admin_request())
-                                  : PeerIdentity();
-  // A repetition keeps the permission of its first attempt, since it clones nothing more.
-  const auto is_shared = [&](const std::string& volume, const std::string& snapshot) {
-    return observer_->is_snapshot_shared(volume, snapshot) ||
-           observer_->is_repeated_creation(caller, request->admin_request());
-  };
-  const Result<> permission = peer.identity != nullptr
-                                  ? authorize_control_message(caller, *request, is_shared)
-                                  : Result<>();
-  if (!permission) {
-    count_rare_path<"manager.permission_denied">();
-    auditor_.record_denial(caller, *request, permission.error());
-    send_failure(id, *request, permission.error());
-    if (peer.identity->role != PeerRole::kApi) {  // Its connection also serves other callers.
-      peer.rejection_time = runtime_.loop.get_time();
-      observer_->handle_close(id);
-    }
-  } else if (auditor_.needs_record(*request)) {
+  if (!authorize_message(id, *request)) {
+    return;
+  }
+  if (auditor_.needs_record(*request)) {
+    const PeerIdentity caller = peer.identity != nullptr
+                                    ? identify_caller(*peer.identity, request->admin_request())
+                                    : PeerIdentity();
     auditor_.record_request(peer.identity != nullptr ? &caller : nullptr, *request,
                             lifetime_.bind([this, id, request = *request](const Result<>& result) {
                               handle_audit_result(id, request, result);
@@ -191,6 +178,30 @@ void ControlServer::handle_message(ConnectionId id, const Message& message) {
   }
 }
 
+bool ControlServer::authorize_message(ConnectionId id, const proto::ToManager& request) {
+  Peer& peer = peers_.at(id);
+  if (peer.identity == nullptr) {
+    return true;
+  }
+  const PeerIdentity caller = identify_caller(*peer.identity, request.admin_request());
+  // A repetition keeps the permission of its first attempt, since it clones nothing more.
+  const auto is_shared = [&](const std::string& volume, const std::string& snapshot) {
+    return observer_->is_snapshot_shared(volume, snapshot) ||
+           observer_->is_repeated_creation(caller, request.admin_request());
+  };
+  const Result<> permission = authorize_control_message(caller, request, is_shared);
+  if (!permission) {
+    count_rare_path<"manager.permission_denied">();
+    auditor_.record_denial(caller, request, permission.error());
+    send_failure(id, request, permission.error());
+    if (peer.identity->role != PeerRole::kApi) {  // Its connection also serves other callers.
+      peer.rejection_time = runtime_.loop.get_time();
+      observer_->handle_close(id);
+    }
+  }
+  return permission.has_value();
+}
+
 void ControlServer::handle_audit_result(ConnectionId id, const proto::ToManager& request,
                                         const Result<>& result) {
   audit_error_ = result ? "" : result.error().message;
@@ -198,6 +209,10 @@ void ControlServer::handle_audit_result(ConnectionId id, const proto::ToManager&
   const auto peer = peers_.find(id);
   if (peer == peers_.end() || peer->second.rejection_time) {
     auditor_.discard_request(admin_request.request_id());
+    return;
+  }
+  // The permission depends on the catalog, so it must hold in the step that plans the request.
+  if (!authorize_message(id, request)) {
     return;
   }
   const PeerIdentity* identity = peer->second.identity;

@@ -87,6 +87,8 @@ class ControlServer {
   size_t count_daemons(absl::FunctionRef<bool(const Peer&)> is_selected) const;
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_message(ConnectionId id, const Message& message);
+  // Returns false after it has audited and answered a denial.
+  bool authorize_message(ConnectionId id, const proto::ToManager& request);
   void handle_audit_result(ConnectionId id, const proto::ToManager& request,
                            const Result<>& result);
   void send_failure(ConnectionId id, const proto::ToManager& request, const Error& error);
