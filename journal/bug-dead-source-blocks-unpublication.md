@@ -16,3 +16,6 @@ the assignment without the export. The fence stays pending, so no other command 
 **Test.** `test_destination_is_unpublished_while_the_source_is_down`. The simulator has no CSI driver, and did not check the rule.
 
 **Cost and limits.** None. If both gateways are down, nothing shows that the destination has not written, so the call still waits.
+A later independent tester (a model) of the clients reported that case, which stays open. No fix was attempted: it needs a fence of the
+destination that keeps the silent source's attachment, which is a new grant rule. Succeeding without a fence could let the destination
+write after its unpublication. `test_dead_destination_is_unpublished_while_the_source_is_down` is its expected failure.
