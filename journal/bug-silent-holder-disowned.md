@@ -37,6 +37,8 @@ No rule changes what commits or who may vote. `RandomTermHistoryTest` draws one-
 It found the fourth case, in 51 of 2,000 seeds: H returned and answered a probe before its install, so P dropped the very term that the install needed. All 2,000 pass with that rule.
 This is evidence, and not a proof. The Spin model has no such ranges.
 
+3,000 simulator seeds pass, but none of them drops a term. So 2,000 more ran in a build that keeps 2 terms instead of 32 and 48. They dropped 282,409 terms, and passed.
+
 A node of release 0.3.0 follows none of these rules (`HolderThatOnlyAnOlderReleaseHeardSuppliesItsWrite`, an expected failure).
 
 | Option | Why not |
