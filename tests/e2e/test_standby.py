@@ -500,16 +500,45 @@ def test_standby_follows_the_newest_volume_of_a_name_and_reports_its_successor(
                "the standby reports the new volume")
 
 
+def test_damage_that_a_standby_finds_makes_the_next_backup_full(sites: Sites) -> None:
+    sites.a.create_attached_volume("marked", 2 * MIB)
+    sites.a.write_export("marked", block := random.randbytes(BLOCK), MIB)
+    sites.create_backup("first", "marked")
+    pack, = (path for path in sites.directory.glob("offsite/lineages/*/*.pack")
+             if block in path.read_bytes())
+    pack.write_bytes(pack.read_bytes().replace(block, bytes(BLOCK)))
+    sites.b.run_command("standby", "create", "marked", *OFFSITE, "--max-lag", "2s", "--no-wait")
+    wait_until(lambda: "corrupt" in (sites.get_standby("marked")["last_error"] or ""),
+               "the import has found the damage")
+    back_up_marker(sites.a, "marked", "second", b"b")
+    sites.wait_for_snapshot("marked", "second")
+    promote_and_attach(sites.b, "marked")
+    assert sites.b.read_export("marked")[:MIB + BLOCK] == b"b" * MIB + block
+
+
 def test_demoted_volume_with_another_key_names_the_remedy(
         make_cluster: Callable[[str], Cluster], tmp_path: Path) -> None:
     sites = Sites(tmp_path, make_cluster("a"), make_cluster("b"), is_encrypted=True)
     sites.exchange_key_files()
     for cluster in (sites.a, sites.b):
         cluster.create_attached_volume("db", MIB)
-    demote_volume(sites.a, "db", "--max-lag", "2s")
+    sites.a.write_export("db", b"a" * MIB)
+    demotion = "db@" + demote_volume(sites.a, "db", "--max-lag", "2s")["snapshot"]
     back_up_marker(sites.b, "db", "next", b"b")
     wait_until(lambda: "different keys" in sites.a.run_command("standby", "status").stdout,
                "the standby reports the keys")
+
+    sites.a.run_command("standby", "remove", "db")
+    sites.a.run_command("volume", "create", "db-old", "--from", demotion)
+    sites.a.run_command("snapshot", "unprotect", demotion)
+    wait_until(lambda: sites.a.run_command("snapshot", "delete", demotion,
+                                           check=False).returncode == 0, "the clone is complete")
+    sites.a.run_command("volume", "delete", "db")
+    sites.a.run_command("standby", "create", "db", *OFFSITE, "--max-lag", "2s")
+    promote_and_attach(sites.a, "db")
+    sites.a.run_command("volume", "attach", "db-old", "--gateway", "gateway-0")
+    assert sites.a.read_export("db") == b"b" * MIB
+    assert sites.a.read_export("db-old") == b"a" * MIB
 
 
 def test_catalog_restore_does_not_overwrite_a_promoted_volume(sites):
