@@ -1,6 +1,11 @@
 // A leader places an unfinished group again, and a catalog backup still has the abandoned one.
 #include <gmock/gmock.h>
 
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <vector>
+
 #include "sim/scenarios/restore_evidence_fixture.h"
 
 namespace steadydisk::sim {
