@@ -15,9 +15,7 @@ still have answered without a copy.
 (`DeletionThatAGatewayHasMissedStopsNoSnapshotOfTheGroup`). Ignoring the open export when all three voters lack the volume detached it, but the group's
 snapshot still waited for that listed member. Only a merge removes it, and starting one on absence alone would delete a volume whose three disks are old images.
 
-**The fix of that issue.** A registration has the highest member id that the node has deleted, and an image from before a member's id was issued has a lower one. So the leader
-starts a merge if every voter of a volume is absent from a running store without a known rollback, and each of those stores has deleted an id that is at least its voter's.
-The merge removes the volume, or marks it as incomplete, which prevents a second one. `RemedyTest.VolumeIsDeletedAgainAfterACatalogRestore` now stops a voter, since the volume is otherwise gone.
-
-That merge pauses retention and standbys, like any other. The issue remains if a voter is down (`DeletionThatAGatewayHasMissedStopsNoSnapshotWhileAVoterIsDown`, an expected failure) or has a stale
-copy. It can also remain after a node's restart, because a store saves that id only once for each block of ids, and never below version 5.
+**A second failed attempt.** A registration has the highest member id that the node has deleted. The leader started a merge if every voter of a volume was absent from a running store without a known
+rollback, and each of those stores had deleted an id of at least its voter's. The test passed, as did 1,800 simulator seeds. An independent review (by a model) then lost data with it, in a cluster that was never
+restored. An old image has deleted only lower ids until it runs, and the rollback of a move's target is not recorded if the manager dies within 3 s. The merge removed a volume whose three voters had
+moved to such disks, and the right disks then had their copies deleted. So the change was undone, and `OldImagesFromBeforeThreeMovesRemoveNoVolume` guards against it.

@@ -382,7 +382,6 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   // confirmed.
   record.set_is_store_copy(is_unconfirmed_copy(record, request));
   node.waiting_copy = {};
-  node.highest_deleted_member_id = request.highest_deleted_member_id();
   record.set_file_identity(request.file_identity());
   record.set_name(request.name());
   record.set_host(request.host());

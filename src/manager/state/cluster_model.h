@@ -99,7 +99,6 @@ struct NodeState {
   bool has_full_report = false;      // On the current connection.
   uint64_t requested_report_id = 0;  // Of the last ReportRequest.
   uint64_t answered_report_id = 0;
-  MemberId highest_deleted_member_id = 0;  // In its last registration.
   std::string failure;
   proto::NodeStatistics statistics;
   uint64_t sampled_rebuild_bytes = 0;

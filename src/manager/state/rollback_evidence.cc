@@ -130,29 +130,6 @@ bool is_export_open(const ClusterState& state, const VolumeState& volume) {
              0;
 }
 
-// A store that has been given another node id holds its members under that one.
-bool is_voter_missing(const ClusterState& state, const proto::MemberRecord& voter) {
-  const NodeState& holder = state.get_node(voter.node_id());
-  return holder.is_up() && holder.record.rollback_start_count() <= voter.start_count() &&
-         std::ranges::none_of(state.get_nodes(), [&](const NodeState& node) {
-           return node.replicas.contains(voter.id());
-         });
-}
-
-// A disk image from before a voter's id was issued has deleted only lower ids, so it cannot pass
-// for a deletion. A merge removes the volume, or marks it as incomplete.
-bool have_all_voters_been_deleted(const ClusterState& state, const VolumeState& volume) {
-  const auto is_deleted = [&](const proto::MemberRecord& voter) {
-    return state.get_node(voter.node_id()).highest_deleted_member_id >= voter.id() &&
-           is_voter_missing(state, voter);
-  };
-  return volume.record.is_ready() && !volume.record.has_incomplete_merge() &&
-         std::ranges::all_of(volume.groups, [&](const GroupEntry& group) {
-           return group.is_inherited && group.reports.empty() &&
-                  std::ranges::all_of(group.record.voters(), is_deleted);
-         });
-}
-
 // Fails if the last merge is incomplete, or nodes on `host_count` hosts are silent.
 Result<> check_silent_hosts(const ClusterState& state, size_t host_count, std::string_view period,
                             absl::FunctionRef<bool(const NodeState&)> is_silent) {
@@ -242,8 +219,13 @@ bool is_quorum_lost(const ClusterState& state, const VolumeState& volume) {
 }
 
 bool is_volume_missing(const ClusterState& state, const VolumeState& volume) {
+  // A store that has been given another node id holds its members under that one.
   const auto is_missing = [&](const proto::MemberRecord& voter) {
-    return is_voter_missing(state, voter);
+    const NodeState& holder = state.get_node(voter.node_id());
+    return holder.is_up() && holder.record.rollback_start_count() <= voter.start_count() &&
+           std::ranges::none_of(state.get_nodes(), [&](const NodeState& node) {
+             return node.replicas.contains(voter.id());
+           });
   };
   const bool is_restored = volume.record.has_incomplete_merge();
   const auto is_group_missing = [&](const GroupEntry& group) {
@@ -281,12 +263,6 @@ std::optional<std::string> find_mergeable_volume(const ClusterState& state, Node
     }
     if (digest != 0 && digest != node.record.unknown_member_digest()) {
       return fmt::format("node '{}' holds unknown replicas", node.record.name());
-    }
-    for (const GroupId id : node.group_ids) {
-      const GroupEntry& group = *state.find_group(id);
-      if (group.reports.empty() && have_all_voters_been_deleted(state, *group.volume)) {
-        return fmt::format("volume '{}' has been deleted since", group.volume->record.name());
-      }
     }
   }
   for (const proto::ReplicaReport& report : heartbeat.replicas()) {

@@ -12,9 +12,8 @@ namespace steadydisk {
 std::optional<std::string> find_rollback_evidence(ClusterState& state,
                                                   const proto::ToManager& message);
 
-// Names copies that no merge has seen, a volume whose nodes have deleted every voter, or one for
-// which too few copies answered the last merge and whose copies have reported now. Call it after
-// the heartbeat has been recorded.
+// Names copies that no merge has seen, or a volume for which too few copies answered the last merge
+// and whose copies have reported now. Call it after the heartbeat has been recorded.
 std::optional<std::string> find_mergeable_volume(const ClusterState& state, NodeId node_id,
                                                  const proto::NodeHeartbeat& heartbeat);
 

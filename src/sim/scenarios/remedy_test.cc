@@ -75,18 +75,13 @@ TEST_F(RemedyTest, DeadNodeIsRemovedAndRemovedAgainAfterACatalogRestore) {
 
 TEST_F(RemedyTest, VolumeIsDeletedAgainAfterACatalogRestore) {
   ASSERT_TRUE(execute_request("create_volumes { names: 'deleted' size_bytes: 4194304 }"));
-  const proto::GroupInfo group =
-      execute_request("list_volumes { name: 'deleted' }").value().volumes(0).groups(0);
-  NodeHost& voter = **std::ranges::find(cluster.get_nodes(), group.nodes(0), &Host::get_name);
   take_backup();
   ASSERT_TRUE(execute_request("delete_volumes { names: 'deleted' }"));
   world.run_for(5s);
-  voter.crash(CrashKind::kKill);  // Otherwise a merge removes the volume.
   start_restore();
   wait_for_merge();
   ASSERT_THAT(list_volume_names(), Contains("deleted"));
   ASSERT_TRUE(execute_request("delete_volumes { names: 'deleted' }"));
-  voter.start();
   EXPECT_EQ(wait_until_healthy(), std::nullopt);
 }
 

@@ -988,27 +988,6 @@ TEST_F(RestoreEvidenceTest, DeletionThatAGatewayHasMissedStopsNoSnapshotOfTheGro
   start_restore();
   world.get_network().heal_partitions();
   world.run_for(60s);
-  EXPECT_TRUE(run_request("create_snapshots {{ snapshot: 's' consistency_group: 'g' }}"));
-  EXPECT_EQ(list_volume_names(), std::vector<std::string>{"v"});
-  expect_stable_leader();
-}
-
-TEST_F(RestoreEvidenceTest, DeletionThatAGatewayHasMissedStopsNoSnapshotWhileAVoterIsDown) {
-  ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
-  ASSERT_TRUE(attach_volume("w"));
-  ASSERT_TRUE(
-      execute_request("set_consistency_group { names: ['v', 'w'] consistency_group: 'g' }"));
-  world.run_for(5s);
-  take_backup();
-  const std::vector<NodeHost*> nodes = list_group_nodes(get_volume("w").groups(0), 1);
-  world.get_network().set_partitioned("gateway0", "manager0", true);
-  ASSERT_TRUE(execute_request("detach_volumes { names: 'w' force: true }"));
-  ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
-  world.run_for(5s);
-  crash_nodes(nodes);
-  start_restore();
-  world.get_network().heal_partitions();
-  world.run_for(60s);
   const bool is_created =
       run_request("create_snapshots {{ snapshot: 's' consistency_group: 'g' }}");
   run_expected_failure([&] { EXPECT_TRUE(is_created); });
