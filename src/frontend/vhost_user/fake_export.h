@@ -50,6 +50,7 @@ class FakeDirectory final : public VolumeDirectory {
     }
     return std::make_unique<Handle>(*this, is_plain_name(name) && is_plain_name_refused);
   }
+  FormatVersion get_cluster_version() const override { return cluster_version; }
 
   void complete_request(size_t index, Result<> result = {}) {
     PendingRequest request = std::move(requests.at(index));
@@ -73,6 +74,7 @@ class FakeDirectory final : public VolumeDirectory {
   std::vector<std::byte> bytes;
   ExportToken token = 0x1122334455667788;  // A change ends the open handles.
   std::deque<PendingRequest> requests;
+  FormatVersion cluster_version = kNewestVersion;
   bool is_plain_name_refused = false;
   bool is_migrating = false;
   std::string stall_cause;
@@ -115,6 +117,7 @@ class FakeDirectory final : public VolumeDirectory {
     bool is_read_only() const override { return false; }
     void submit_read(uint64_t offset, uint32_t size, ReadCallback on_done,
                      const IoOptions& /*options*/) override {
+      STEADYDISK_CHECK(size <= kMaxRequestBytes);
       add_request(offset, size, std::move(on_done), [](std::span<std::byte> stored) {
         return std::vector{Buffer::copy_from(stored.first(100)),
                            Buffer::copy_from(stored.subspan(100))};
@@ -122,6 +125,7 @@ class FakeDirectory final : public VolumeDirectory {
     }
     void submit_write(uint64_t offset, Buffer data, WriteCallback on_done,
                       const IoOptions& options) override {
+      STEADYDISK_CHECK(data.size() <= kMaxRequestBytes);
       directory_.write_arrival_time = options.arrival_time;
       add_request(offset, data.size(), std::move(on_done), [data](std::span<std::byte> stored) {
         std::ranges::copy(data.get_bytes(), stored.begin());

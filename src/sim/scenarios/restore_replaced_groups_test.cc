@@ -29,6 +29,7 @@ class RestoreReplacedGroupsTest : public RestoreEvidenceFixture {
     };
     ASSERT_TRUE(world.run_until(is_replaced, 60s));
     world.get_network().set_partitioned(original_nodes[1]->get_name(), "manager0", true);
+    clear_abandoned_voters();
     world.run_for(30s);
     ASSERT_TRUE(attach_volume("w"));
     volume = open_export("w");
@@ -36,6 +37,17 @@ class RestoreReplacedGroupsTest : public RestoreEvidenceFixture {
     detach_volume("w");
     set_backup(later_backup);
     mark_backup();
+  }
+
+  // As if release 0.3.0 had replaced the group, which does not wait for the deletions.
+  void clear_abandoned_voters() {
+    cluster.get_managers().front()->crash(CrashKind::kKill);
+    world.run_for(1s);
+    for (proto::StripeRecord stripe : list_records<proto::StripeRecord>("stripe")) {
+      stripe.mutable_groups(0)->clear_abandoned_voters();
+      put_record(stripe);
+    }
+    cluster.get_managers().front()->start();
   }
 
   void restore_with_original_members() {
@@ -116,7 +128,7 @@ class RestoreUnusedVolumeTest : public RestoreEvidenceFixture {
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(RestoreEvidenceFixture::SetUp());
-    ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+    ASSERT_NO_FATAL_FAILURE(create_unused_volume());
     take_backup();
     mark_backup();
     silent_nodes = list_nodes();
@@ -129,6 +141,10 @@ class RestoreUnusedVolumeTest : public RestoreEvidenceFixture {
     crash_nodes(silent_nodes);
     start_restore();
     wait_for_merge();
+  }
+
+  virtual void create_unused_volume() {
+    ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
   }
 
   proto::ClusterRecord read_cluster_record() {
@@ -173,6 +189,24 @@ TEST_F(RestoreUnusedVolumeTest, LaterMergesBlockOnlyTheVolumeFromTheBackup) {
   }
   EXPECT_TRUE(attach_volume("x"));
   EXPECT_FALSE(attach_volume("w"));
+}
+
+class RestoreUnusedPeerTest : public RestoreUnusedVolumeTest {
+ protected:
+  void create_unused_volume() override {
+    ASSERT_TRUE(execute_request("set_consistency_group { names: 'v' consistency_group: 'g' }"));
+    ASSERT_TRUE(execute_request(
+        "create_volumes { names: 'w' size_bytes: 4194304 consistency_group: 'g' }"));
+  }
+};
+
+TEST_F(RestoreUnusedPeerTest, UnusedVolumeBlocksNoSnapshotOfItsPeer) {
+  const Result<proto::AdminReply> reply =
+      execute_request("create_snapshots { names { volume: 'v' snapshot: 's' } }");
+  run_expected_failure([&] { EXPECT_TRUE(reply) << reply.error().message; });
+  silent_nodes[0]->start();
+  wait_for_merge();
+  EXPECT_TRUE(execute_request("create_snapshots { consistency_group: 'g' snapshot: 't' }"));
 }
 
 }  // namespace
