@@ -50,7 +50,12 @@ group with two voters would leave a creation waiting on a hung device.
 **Tests.** `AbandonedGroupTest` and `AbandonedOwnGroupTest`. `RestoreReplacedGroupsTest` now removes the field, as if 0.3.0 had replaced the group, and its assertions are unchanged.
 
 **Cost.** If two nodes of a new group fail before it is ready, or up to `node_timeout` before its placement, the creation or resize waits until one returns or is removed. It formerly finished on other nodes.
-Had the request come some seconds earlier, the group would lack a quorum for as long. With one failed node, a replacement takes one more catalog write, and at most one sweep of 250 ms.
+An independent tester (a model) measured that with two racks: pausing one as a creation started made it time out after 20 s, where it had taken 0.6 s. Three racks were unaffected. A waiting resize
+also refuses the volume's migration. Had the request come some seconds earlier, the group would lack a quorum for as long. With one failed node, a replacement takes one more catalog write, and at most one sweep of 250 ms.
 
 **Limits.** Earlier releases do not wait, so the two tests above remain expected failures for their replacements. `upgrade finalize` needs a report of every node, which deletes what those have left.
 A deleted voter counts as gone even if a replaced disk, an old image or a power loss brings it back, and it is deleted again when its node next reaches a manager.
+
+**A reused name.** The same tester deleted the waiting volume and created it again, and a restore without `catalog restore` then gave the name to the deleted one (`RestoreGivesAReusedNameToNoDeletedVolume`, an expected
+failure). The restored catalog and the running nodes equal those after a failover before the deletion, so only the deletion could prevent it: it would have to keep the name until two voters of each group
+are gone. That would block every deletion, or reuse of a name, while two nodes are down, and was rejected without a prototype.

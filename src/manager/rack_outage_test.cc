@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "manager/manager_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
@@ -216,6 +217,30 @@ TEST_F(RackOutageTest, DrainEndsWhileARackIsAway) {
   ASSERT_EQ(get_failure("change_nodes { names: 'node-1' action: DRAIN }"), "");
   world_.run_for(1min);
   EXPECT_TRUE(hosts_[1].store.replicas.empty());
+}
+
+TEST_F(RackOutageTest, NextRackMayStopAfterACreationDuringARackRestart) {
+  const std::string names = "names: ['node-1', 'node-4']";
+  const auto change_rack_1 = [&](const char* fields) {
+    return get_failure(fmt::format("change_nodes {{ {} {} }}", names, fields));
+  };
+  const auto check_stop = [&] { return get_failure("check_node_stop { " + names + " }"); };
+  const char* maintenance = "action: START_MAINTENANCE maintenance_seconds: 3600";
+  stop_rack_0();
+  ASSERT_EQ(get_failure("create_volumes { names: 'new' size_bytes: 1073741824 }"), "");
+  start_rack_0();
+  ASSERT_EQ(change_rack_1(maintenance), "");
+  world_.run_for(3min);
+  const std::string failure = check_stop();
+
+  // The remedy.
+  ASSERT_EQ(change_rack_1("action: RESUME"), "");
+  world_.run_for(1min);
+  ASSERT_EQ(get_status().rack_exposed_group_count(), 0);
+  ASSERT_EQ(change_rack_1(maintenance), "");
+  world_.run_for(10s);
+  EXPECT_EQ(check_stop(), "");
+  run_expected_failure([&] { EXPECT_EQ(failure, ""); });
 }
 
 }  // namespace

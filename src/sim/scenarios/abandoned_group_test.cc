@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sim/scenarios/restore_evidence_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -134,32 +135,47 @@ TEST_F(AbandonedGroupTest, WaitOutlastsAFailoverAndEndsWithARemoval) {
 }
 
 // The leader that has placed the group abandons it, so no backup has it as ready.
-class AbandonedOwnGroupTest : public AbandonedGroupFixture {};
+class AbandonedOwnGroupTest : public AbandonedGroupFixture {
+ protected:
+  // Takes the backup once the group is recorded. Its nodes then get their creations, and the
+  // manager gets no report of them.
+  void create_volume_on_silent_nodes() {
+    std::map<uint32_t, NodeHost*> nodes;
+    for (NodeHost* node : list_nodes()) {
+      nodes[get_node_id(*node)] = node;
+    }
+    const std::function<void()> partition_voters = [&] {
+      const proto::GroupRecord group = read_group_record();
+      if (group.id() == 0) {
+        world.schedule_event(10us, partition_voters);
+        return;
+      }
+      take_backup();
+      for (const proto::MemberRecord& voter : group.voters()) {
+        original_nodes.push_back(nodes.at(voter.node_id()));
+        world.get_network().set_link_blocked(original_nodes.back()->get_name(), "manager0", true);
+      }
+    };
+    partition_voters();
+    (void)execute_request("create_volumes { names: 'w' size_bytes: 4194304 }");
+    ASSERT_EQ(original_nodes.size(), 3);
+  }
+};
 
 TEST_F(AbandonedOwnGroupTest, RestoreHidesNoAcknowledgedWrite) {
-  std::map<uint32_t, NodeHost*> nodes;
-  for (NodeHost* node : list_nodes()) {
-    nodes[get_node_id(*node)] = node;
-  }
-  // The nodes get their creations, and the manager gets no report of them.
-  const std::function<void()> partition_voters = [&] {
-    const proto::GroupRecord group = read_group_record();
-    if (group.id() == 0) {
-      world.schedule_event(10us, partition_voters);
-      return;
-    }
-    take_backup();
-    for (const proto::MemberRecord& voter : group.voters()) {
-      original_nodes.push_back(nodes.at(voter.node_id()));
-      world.get_network().set_link_blocked(original_nodes.back()->get_name(), "manager0", true);
-    }
-  };
-  partition_voters();
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    (void)execute_request("create_volumes { names: 'w' size_bytes: 4194304 if_not_exists: true }");
-  }
-  ASSERT_EQ(original_nodes.size(), 3);
+  ASSERT_NO_FATAL_FAILURE(create_volume_on_silent_nodes());
+  (void)execute_request("create_volumes { names: 'w' size_bytes: 4194304 if_not_exists: true }");
   expect_no_hidden_write();
+}
+
+TEST_F(AbandonedOwnGroupTest, RestoreGivesAReusedNameToNoDeletedVolume) {
+  ASSERT_NO_FATAL_FAILURE(create_volume_on_silent_nodes());
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("w", 4 << 20, 2));
+  detach_volume("w");
+  restore_without_other_nodes();
+  const bool is_attached = attach_to_other_gateway();
+  run_expected_failure([&] { EXPECT_FALSE(is_attached); });
 }
 
 TEST_F(AbandonedOwnGroupTest, OneSilentVoterDelaysNoCreation) {
