@@ -39,6 +39,10 @@ This is evidence, and not a proof. The Spin model has no such ranges.
 
 3,000 simulator seeds pass, but none of them drops a term. So 2,000 more ran in a build that keeps 2 terms instead of 32 and 48. They dropped 282,409 terms, and passed.
 
+An independent reader (a model) found a regression. The stream is paused within 200 ms of an earlier takeover even without a gap, since no probe has yet shown that. The new primary then
+paused the very voter that had elected it, and 7 of 3,600 takeovers took 41 ms instead of 0.75. A vote now counts as a reply, and none of the 3,600 is slow
+(`TakeoverAwaitsNoFurtherReplyOfASilentMemberThatHasVoted`).
+
 A node of release 0.3.0 follows none of these rules (`HolderThatOnlyAnOlderReleaseHeardSuppliesItsWrite`, an expected failure).
 
 | Option | Why not |
@@ -58,4 +62,14 @@ H returns between two probes. A fourth fails if an install does not extend the r
 
 Only while a group has both a silent member and a gap or a pending repair: about 10 terms of 16 bytes for each silent member, also on a full store, and about 36 more
 for each restart or install. A member that keeps sending queries or replies without catching up costs 16 bytes for each takeover.
-In that state, a silent voter that returns at a takeover gets its first entry up to one probe later, after about 30 ms. A probe's reply has 4 more bytes, and 16 for each range.
+
+While a gap stays unfilled, three more states cost 16 bytes for each takeover. An independent reader (a model) measured 1,250 terms after 1,200 takeovers, against 88 before:
+
+- A voter is dead, and takeovers are under 1 s apart, so the log cache is never released. The history shrinks once they end. The tests of the bounds have no cache.
+- A voter's device hangs, so it answers appends but no probe.
+- Two voters are partitioned from each other, and one keeps installing. Each install extends its ranges, which it reports. Ignoring the reported terms that all third members
+  have passed did not help beside a dead retired member, and was not kept.
+
+Without a gap, the history stayed at 81 terms in each.
+
+A silent voter that returns at a takeover, and does not vote in it, gets its first entry about 30 ms later. A probe's reply has 4 more bytes, and 16 for each range.

@@ -479,6 +479,7 @@ void Replica::handle_message(ChannelId channel, const VoteRequest& request) {
 }
 
 void Replica::handle_message(ChannelId /*channel*/, const VoteReply& reply) {
+  history_trimmer_.record_contact(reply.header.sender.id);
   if (candidate_) {
     candidate_->handle_vote_reply(reply);
   }

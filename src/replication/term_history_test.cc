@@ -372,6 +372,21 @@ TEST_F(TermHistoryTest, HolderThatStopsAmidCachedEntriesSuppliesItsWrite) {
   expect_write_without_member_1({4, 2});
 }
 
+// The last probes precede the last term, so member 3 cannot tell that no index lacks a copy.
+TEST_F(TermHistoryTest, TakeoverAwaitsNoFurtherReplyOfASilentMemberThatHasVoted) {
+  alternate_primary_with(3);
+  for (const NodeId id : {1, 3}) {
+    get_member(id).get_context().options.log_cache_bytes = 1 << 20;
+  }
+  isolated_ids = {2};
+  ASSERT_TRUE(elect_primary(3));
+  world.run_for(1s);
+  ASSERT_TRUE(elect_primary(1));
+  world.run_for(50ms);
+  isolated_ids = {1};
+  EXPECT_TRUE(wait_for_commit(send_operation(3, Barrier{}, get_status(3).term), 10ms));
+}
+
 class RandomTermHistoryTest : public TermHistoryTest, public testing::WithParamInterface<int> {};
 
 TEST_P(RandomTermHistoryTest, OthersKnowTheLastTermOfAHolderThroughPartitionsAndRestarts) {

@@ -27,7 +27,8 @@ class HistoryTrimmer {
   // The reply to another member's trimmer. Send it after a sync.
   HeldIndexReply report_held_indexes(MemberId receiver_id);
   void handle_reply(const HeldIndexReply& reply);
-  // Call when a member has sent a query or an AppendReply, since its log may then advance again.
+  // Call when a member has sent a query, a vote or an AppendReply, since its log may then advance
+  // again.
   void record_contact(MemberId member_id);
   // Call after an install. Any member may have advanced during the indexes that it has skipped.
   void clear_silence_indexes();
