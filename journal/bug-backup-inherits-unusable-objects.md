@@ -16,7 +16,9 @@ all are extended if it is short. After one unusable base, the job checks those o
 
 **Test.** `LockedBackupTest.InheritsNoPackBehindADeleteMarker`, `LocksThePacksOfACopiedBase`,
 `FaultTest.BaseThatCannotBeLockedIsRefusedBeforeAnyUpload`, `S3ClientTest.ListsTheArchiveStorageClasses` and
-`test_group_recovers_from_lost_bases_and_its_partial_restore_fails`.
+`test_group_recovers_from_lost_bases_and_its_partial_restore_fails`. Also
+`RepositoryFaultTest.IncrementInheritsNoArchivedPack`, `RepeatedBackupDoesNotReuseAnExpiredBase` and
+`VerificationWarnsOfAnExpiredPack`.
 
 **Cost and limits.** One more request for a locked increment. A rule still destroys the backups whose packs it expires
 later, so the manual forbids such rules. The archive tiers of Intelligent-Tiering do not show in a listing. The storage

@@ -18,7 +18,7 @@ the changes only if the base is the newest snapshot, or the import resumes. Quer
 because an import exports only its base. `test_first_import_of_a_demoted_volume_counts_its_diverged_blocks` shows both errors. Nothing
 reserves the space of the revert of a partial cut, which can write a trimmed range before it trims a new one; that remains open.
 
-**Tests.** `StandbyImportStartsOnlyIfItFits`, and `PromotionOnFullNodesKeepsTheImportUntilItsRevertHasEnded`.
+**Tests.** `StandbyImportStartsOnlyIfItFits`, `ImportStopsAtItsProgressReportOnceItsNodesAreFull`, and `PromotionOnFullNodesKeepsTheImportUntilItsRevertHasEnded`.
 
 **Cost and limits.** An import reads each pack's index twice, and makes one more change query. The estimate assumes that the data is spread evenly over the
 volume's groups. If other volumes fill a node, the revert of a partly imported volume still waits for space.

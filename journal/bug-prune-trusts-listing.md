@@ -32,6 +32,8 @@ failover, which needs no detection: frequent failovers would then free nothing.
 **Test.** `FaultTest.PruneLosesNoKnownBackupWhicheverObjectsAreUnlisted` tries every subset of a lineage. Also
 `PruneLosesNoBackupThatItsSecondListingOmits`, `PruneKeepsWhatAnUntrackedBackupMayNeed`,
 `LostManifestStopsPrunesUntilOneNamesIt` and `JobTest.PruneExpectsEachBackupUntilATombstoneNamesIt`.
+Those pass if only one requirement is removed, since another notices the same omission. So each has a test in which it is
+the only evidence: `RepositoryFaultTest.Prune*` and `JobSafeguardTest.HigherJobNumberInTheRepositoryRestartsTheTracking`.
 
 **Cost and limits.** A lineage's record grows by up to 1,000 numbers. One lost manifest stops its prunes until an
 operator names it. Prunes wait for a worker that is newer than 0.3.0. A backup can still be lost if all three listings

@@ -11,7 +11,8 @@ follow.
 **Fix.** It uses the union of two listings, and fails after its restores if a group is incomplete. The listing follows a
 link in place of a lineage's directory, and fails on a dangling one.
 
-**Test.** `test_group_recovers_from_lost_bases_and_its_partial_restore_fails` and
+**Test.** `test_restore_of_all_volumes_lists_an_unindexed_lineage_twice`,
+`test_group_recovers_from_lost_bases_and_its_partial_restore_fails` and
 `DirectoryStoreTest.ListsWhatItHasWrittenThroughALink`.
 
 **Cost and limits.** The listing takes twice as long. For a volume that both listings omit, see

@@ -13,6 +13,6 @@ stream, as before, since no command skips that one.
 Each attempt also resolved the snapshot's name again. `restore --all` now passes the identities of its listing, and a retry gets that of the unfinished import.
 
 **Tests.** `VolumeOfARestoreIsUnattachableFromItsCreationAndBindsTheNextAttempt`, `ImportWaitsForTheCreationOfItsVolume`,
-`VolumeThatAnImportHasCreatedSinceTheBackupIsNotAttachable`, and `tests/e2e/test_refused_import.py`.
+`VolumeThatAnImportHasCreatedSinceTheBackupIsNotAttachable`, `test_abort_of_a_cancelled_restore_deletes_its_volume`, and `tests/e2e/test_refused_import.py`.
 
 **Cost and limits.** None. The fix needs an upgraded leader and worker.

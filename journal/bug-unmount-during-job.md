@@ -14,7 +14,8 @@ numbers that a prune expects, so it notices a lost older manifest.
 
 **Rejected.** An open descriptor of the root: a plain `umount` would fail while a job runs.
 
-**Test.** `DirectoryStoreTest.NeitherReadsNorWritesAReplacedRoot`,
+**Test.** `DirectoryStoreTest.NeitherReadsNorWritesAReplacedRoot`, `OperationFailsIfTheRootDisappearsDuringIt`,
+`RepositoryFaultTest.*FailsIfTheMarkerDisappearsDuringTheJob`,
 `AttemptTest.VerificationSkipsNoBackupThatItsListingsOmit` and `VerificationReportsALostOlderManifest`.
 
 **Cost and limits.** One more request for each backup and verification, and one more `stat` for each operation on a

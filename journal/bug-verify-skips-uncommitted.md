@@ -12,8 +12,9 @@ running job.
 callers. An uncommitted backup is damage if the catalog or a later increment shows that it had succeeded. Otherwise it
 gets a warning, unless its snapshot has another backup.
 
-**Test.** `FaultTest.ListingNeitherOmitsNorMisjudgesABackupAfterARefusedRequest` and
-`AttemptTest.VerificationReportsALostGroupCommit`.
+**Test.** `FaultTest.ListingNeitherOmitsNorMisjudgesABackupAfterARefusedRequest`,
+`AttemptTest.VerificationReportsALostGroupCommit` and
+`RepositoryFaultTest.VerificationReportsALostCommitOfABackupInTheCatalog`.
 
 **Cost and limits.** Without that evidence, a lost commit cannot be told from a running job's, so the exit status stays
 0.

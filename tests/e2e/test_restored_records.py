@@ -44,6 +44,8 @@ def repeat_job_after_restore(cluster: Cluster, *command: object) -> str:
     create_backup(cluster, "second")
     cluster.kill_processes("worker-0")
     restore_marked_catalog(cluster, backup_path)
+    # `backup wait` returns for the failed batch even if its job is still queued.
+    assert not cluster.query_json("backup", "jobs")
     cluster.run_command("repository", "resume-pruning", "offsite")
     cluster.start_process("worker-0")
     wait_until(lambda: cluster.get_status()["backups"]["workers"], "the worker is connected")
@@ -63,14 +65,18 @@ def test_finished_restore_is_not_repeated(source: Cluster) -> None:
     assert "a catalog restore has ended" in errors
 
 
-def test_backup_inherits_no_damage_that_a_lost_catalog_knew(source: Cluster,
-                                                            tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_damage_mark", [True, False])
+def test_backup_inherits_no_damage_that_a_lost_catalog_knew(source: Cluster, tmp_path: Path,
+                                                            has_damage_mark: bool) -> None:
     backup_path = back_up_catalog(source)
     pack_path, = tmp_path.glob("offsite/lineages/*/*.pack")
     pack = bytearray(pack_path.read_bytes())
     pack[100_000] ^= 1
     pack_path.write_bytes(pack)
     assert source.run_command("backup", "verify", "db", *OFFSITE, check=False).returncode == 1
+    if not has_damage_mark:  # A worker of release 0.3.0 writes none.
+        mark_path, = tmp_path.glob("offsite/backups/*/damaged-*")
+        mark_path.unlink()
     restore_marked_catalog(source, backup_path)
     wait_until(lambda: source.get_status()["backups"]["workers"], "the worker is connected")
     for snapshot in ("second", "third"):

@@ -4,13 +4,14 @@ import base64
 import hashlib
 import re
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
 
 from known_issues.backup_steps import (
-    GROUP, add_directory_repository, create_backup, create_database, delete_volumes, list_backups,
-    run_backup_command, set_backup_schedule)
+    GROUP, OFFSITE, add_directory_repository, create_backup, create_database, delete_volumes,
+    list_backups, run_backup_command, set_backup_schedule)
 from known_issues.expectations import expect_success, expect_true
 from known_issues.http_proxy import Reply, Request, forward_to_s3, make_s3_error
 from known_issues.s3_steps import (
@@ -65,6 +66,55 @@ def test_restore_of_all_volumes_notices_short_listings(cluster: ProcessCluster) 
 
     expect_true(result.returncode != 0 or list_volume_names(cluster) == names,
                 f"the restore has succeeded with only {list_volume_names(cluster)}")
+
+
+def test_restore_of_all_volumes_lists_an_unindexed_lineage_twice(cluster: ProcessCluster) -> None:
+    """Release 0.3.0 writes no index, and a new cluster's catalog has no lineage."""
+    empty_prefixes: set[str] = set()
+    is_index_hidden = False
+
+    def handle_request(request: Request) -> Reply:
+        if is_index_hidden and "/index/" in request.get_key():
+            return make_s3_error(404, "NoSuchKey")
+        reply = forward_to_s3(request)
+        if (prefix := request.get_query().get("prefix", "")) in empty_prefixes:
+            empty_prefixes.remove(prefix)
+            reply.body = re.sub(rb"<(Version|Contents|CommonPrefixes)>.*</\1>", b"", reply.body)
+        return reply
+    add_proxied_repository(cluster, handle_request)
+    names = create_volumes(cluster, 4)
+    create_backup(cluster, "--all", "monday")
+    shard = list_backups(cluster, names[0])[0]["id"][:2]
+    delete_volumes(cluster, *names)
+    cluster.run_command("repository", "remove", "offsite")
+    add_proxied_repository(cluster, handle_request)
+    is_index_hidden = True
+    empty_prefixes.add(f"site/lineages/{shard}")
+    run_backup_command(cluster, "restore", "--all", "monday")
+
+    assert not empty_prefixes
+    assert list_volume_names(cluster) == names
+
+
+def test_abort_of_a_cancelled_restore_deletes_its_volume(cluster: ProcessCluster) -> None:
+    is_worker_killed = threading.Event()
+
+    def handle_request(request: Request) -> Reply:
+        if (request.method == "GET" and request.get_key().endswith(".pack") and
+                "copy" in list_volume_names(cluster) and not is_worker_killed.is_set()):
+            cluster.kill_processes("worker-0")
+            is_worker_killed.set()
+        return forward_to_s3(request)
+    add_proxied_repository(cluster, handle_request)
+    create_database(cluster)
+    create_backup(cluster, "db@monday")
+    batch = cluster.query_json("backup", "restore", "db@monday", "copy", "--no-wait", *OFFSITE)
+    wait_until(is_worker_killed.is_set, "the worker is killed during the import")
+    cluster.run_command("backup", "cancel", batch["id"])
+    assert cluster.query_json("volume", "show", "copy")["state"] == "importing"
+    cluster.run_command("snapshot", "abort-import", "copy")
+
+    assert list_volume_names(cluster) == ["db"]
 
 
 def test_group_backup_retries_a_short_listing(cluster: ProcessCluster) -> None:

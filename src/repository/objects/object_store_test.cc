@@ -159,6 +159,14 @@ TEST(DirectoryStoreTest, NeitherReadsNorWritesAReplacedRoot) {
   EXPECT_TRUE(std::filesystem::is_empty(root));
 }
 
+TEST(DirectoryStoreTest, OperationFailsIfTheRootDisappearsDuringIt) {
+  const TemporaryDirectory directory;
+  // The root is a link to its own parent, so the deletion of key="root" removes it.
+  std::filesystem::create_directory_symlink(".", directory.get_path() / "root");
+  const auto store = make_directory_store(directory.get_path() / "root");
+  EXPECT_TRUE(is_error(store->delete_object({"root"}), ErrorCode::kUnavailable, "cannot open"));
+}
+
 TEST(DirectoryStoreTest, ListsWhatItHasWrittenThroughALink) {
   const TemporaryDirectory directory;
   const TemporaryDirectory other;
