@@ -35,3 +35,7 @@ then stalled writes for 0.9 s on a slow system disk. It is now private and not s
 Another tester (a model) then froze the data directory's file system after the offer. The write still ran on the event loop, so every volume stalled in its `open`. It now has a thread of its own.
 The next offer waits for it, and is refused after 5 s, because a delayed write could replace a newer successor's stamp. A crash before the write leaves the names unclean.
 `test_failed_reload_delays_no_write_while_the_stamp_file_hangs` covers the write and the refusal.
+
+An independent reader (a model) saw that the log's `reload: failed` could then precede the write, and that the `failed_reload` case had been changed to wait for the stamp. That message now waits for
+the write, for up to 1 s, while the gateway serves. The case has its earlier form again. `test_failed_reload_is_logged_only_after_the_stamp_write_or_a_timeout` failed without the delay.
+The command's result does not wait, because it comes from the successor, which has exited before the write begins.

@@ -15,6 +15,8 @@ namespace steadydisk::reload {
 namespace {
 
 constexpr const char* kSocketName = "reload.sock";
+constexpr Duration kMaxFailureLogDelay = 1s;
+constexpr Duration kSavePollInterval = 1ms;
 
 // `use_address` returns false with errno set.
 Result<FileDescriptor> open_socket(const std::filesystem::path& data_directory,
@@ -76,6 +78,7 @@ SuccessorAcceptor::SuccessorAcceptor(UringEventLoop& loop, std::filesystem::path
       handlers_(std::move(handlers)) {}
 
 SuccessorAcceptor::~SuccessorAcceptor() {
+  log_pending_failure();
   if (!predecessor_) {
     unlink((data_directory_ / kSocketName).c_str());
   }
@@ -102,11 +105,29 @@ void SuccessorAcceptor::accept_successors() {
       if (std::exchange(has_filled_offer_, false)) {
         handlers_.on_offer_failed();
       }
-      spdlog::error("reload: failed, so this gateway continues: {}", error.message);
+      log_pending_failure();
+      pending_failure_ = error;
+      log_failure_after_save(loop_.get_time() + kMaxFailureLogDelay);
       cleanup_timer_.start(0s, [this] { predecessor_.reset(); });
     };
     predecessor_.emplace(loop_, std::move(socket), handlers_.get_participants(),
                          std::move(handlers));
+  }
+}
+
+// An operator may restart the gateway on this message, so it follows the write of on_offer_failed.
+void SuccessorAcceptor::log_failure_after_save(Instant deadline) {
+  if (handlers_.is_saving && handlers_.is_saving() && loop_.get_time() < deadline) {
+    failure_log_timer_.start(kSavePollInterval,
+                             [this, deadline] { log_failure_after_save(deadline); });
+  } else {
+    log_pending_failure();
+  }
+}
+
+void SuccessorAcceptor::log_pending_failure() {
+  if (const std::optional<Error> error = std::exchange(pending_failure_, std::nullopt)) {
+    spdlog::error("reload: failed, so this gateway continues: {}", error->message);
   }
 }
 

@@ -33,6 +33,8 @@ class SuccessorAcceptor {
 
  private:
   void accept_successors();
+  void log_failure_after_save(Instant deadline);
+  void log_pending_failure();
 
   UringEventLoop& loop_;
   std::filesystem::path data_directory_;
@@ -40,8 +42,10 @@ class SuccessorAcceptor {
   Handlers handlers_;
   std::optional<Predecessor> predecessor_;
   bool has_filled_offer_ = false;
+  std::optional<Error> pending_failure_;  // Not logged yet.
   DescriptorWatch watch_{loop_, listener_, [this] { accept_successors(); }};
   Timer cleanup_timer_{loop_};
+  Timer failure_log_timer_{loop_};
 };
 
 }  // namespace steadydisk::reload

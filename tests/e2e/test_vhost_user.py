@@ -346,14 +346,11 @@ def test_guest_keeps_its_plain_name_clean_across_restarts_only_as_the_sole_clien
     if event == "reload":
         cluster.reload_gateway()
     elif event == "failed_reload":
-        stamp_path = cluster.directory / "gateway-0/process.stamp"
-        stamp = stamp_path.read_text()
         assert_failure(run_steadydisk(
             "gateway", "--config", cluster.directory / "config/gateway-0.toml", "--take-over",
             "--vhost-user-directory", cluster.directory / "other", check=False), "restart")
         log_path = cluster.directory / "logs/gateway-0.log"
         wait_until(lambda: "reload: failed" in log_path.read_text(), "the gateway has resumed")
-        wait_until(lambda: stamp_path.read_text() == stamp, "the gateway has restored its stamp")
     elif event == "client_between_restarts":
         guest.process.send_signal(signal.SIGSTOP)
         restart_gateway()

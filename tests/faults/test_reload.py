@@ -412,6 +412,22 @@ def test_gateway_accepts_clients_while_its_killed_successor_cannot_exit(cluster:
     expect_true(is_served, "a new client waits for the successor's exit")
 
 
+def test_failed_reload_is_logged_only_after_the_stamp_write_or_a_timeout(cluster: Cluster) -> None:
+    stamp_path = cluster.directory / "gateway-0/process.stamp"
+    log_path = cluster.directory / "logs/gateway-0.log"
+    reload = SteppedReload(cluster)
+    reload.run_until("ready")
+    stamp_path.unlink()
+    os.mkfifo(stamp_path)
+    start_time = time.monotonic()
+    reload.signal_process("successor", signal.SIGKILL)
+    assert reload.finish_reload() != ""
+    wait_until(lambda: "reload: failed" in log_path.read_text(), "the gateway has logged it")
+    elapsed_seconds = time.monotonic() - start_time
+    stamp_path.read_text()  # Ends the writer's open().
+    assert elapsed_seconds >= 1
+
+
 def start_tcp_successor(secure: TlsCluster) -> None:
     secure.start_daemon(
         "successor", secure.addresses["nbd"], "gateway", "--take-over", "--name", "tcp",
