@@ -51,7 +51,7 @@ So a fix needs another source of B's existence, which outlives B's gateway.
 1. At `SET_LOG_BASE`, a device locks one byte of the dirty log's file. These locks mirror QEMU's reference count. They outlive a gateway, and end with the log, so an
    aborted migration leaves none. Locks in the memory files would have outlived a disk that was removed while its gateway was down.
 2. At its stop, the device releases its lock, and writes `kNotLast` to its ring's flags if another lock exists, and else `kLast`. The atomic reply now zeroes only the
-   byte of the recovery flag. A ring loses its stop order when it is served again, and keeps it through another migration until then.
+   byte of the recovery flag. A ring loses its stop order when it is served again, and keeps an earlier QEMU's order through another migration until then.
 3. At the destination, a `kNotLast` ring takes a permanent lock in the memory files, as a flagged one does. No device is admitted until a last device has taken its own.
 
 A ring with a history and no stop order also counts as the last device. Otherwise a healthy guest would stall if its last disk had resumed at the source, and the gateway had died
@@ -61,13 +61,43 @@ before the other did. The stop order needs cluster version 5, since a destinatio
 with a real QEMU and four gateways.
 
 **Cost.** An intact guest now also waits if its last disk cannot start at the destination, and a detach of that disk or a reset of the guest no longer ends the wait.
-It cannot be told from a stale one. A guest also waits for a disk whose gateway died in the migration, if the guest stopped using that disk before it reconnected, and
-another gateway kept the log in use.
+It cannot be told from a stale one.
 
 **Still open.** Disk A has had no gateway since before the migration, and disk B loses its own during it. Nothing has written to A's ring since the logging began, so
 it equals the ring of a guest without B, which must be served. Only a record in every running ring of a guest with several disks could differ. The sole free field
 is the flags, and a driver that compares that whole field would omit its kicks for good. B's gateway cannot write to A's ring either, which the guest may have
 freed. `UnstartedDiskTest.GuestWaitsForADiskOnAnotherGateway` has such a ring, and is an expected failure.
+
+## A released disk leaves its lock (open)
+
+**Found by** an independent tester (a model) of the stop order, which caused it. Disk A's gateway dies during a migration, and the guest unbinds A before QEMU reconnects.
+QEMU sends no stop for A, and a disk on another gateway keeps the log. So A's lock remains, every other ring gets `kNotLast`, and the intact guest waits for good.
+
+The lock is right until QEMU's main loop has handled the disconnection, and outdated afterwards. The other gateway gets the same messages in both cases.
+
+| Option | Result |
+| --- | --- |
+| End the lock with its gateway, by reopening the log through `/proc/self/fd` | Built and reverted. It served the tester's guest. But with QEMU 7.2, A's gateway was then killed while QEMU awaited another disk's stop. That disk got `kLast`, and the guest read wrong data at the destination in 2 of 2 runs. With the permanent lock, it waited. |
+| A's restarted gateway removes the lock | It never gets the log or the memory files, which QEMU passes only at a start. |
+| The destination ignores a disk that is unused | The waiting ring does not name that disk, and A's gateway there has no memory file to lock. |
+| The other gateway removes a dead holder's lock once QEMU has answered two barriers | Not built. It needs a second lock that shows a living holder across reloads, a poll during each migration, and a generation against A's reconnection. It also relies on the order of QEMU's bottom halves, and leaves the time before the barriers. An error in any part serves stale memory. |
+
+A pause and resume at the source, or a new migration, replaces the log. Each served the guest with a real QEMU.
+
+**Test.** `StopOrderTest.IntactGuestIgnoresADiskThatItReleasedWhileDisconnected` is an expected failure. The first option passed it and every earlier `StopOrderTest`,
+so `StaleGuestWaitsForADiskThatDisconnectedBeforeTheFirstStop` was added, which that option fails.
+
+## The stop order of an aborted migration
+
+**Found by** an independent reader (a model). A fenced disk's ring is not served after an aborted migration, so it kept its order through the next one. An outdated `kNotLast`
+stalled a guest whose last disk had been removed, and an outdated `kLast` could admit a stale one.
+
+**Fix.** A stop replaces the order if the inflight region shows that the ring has been served in this QEMU. That service has erased any earlier QEMU's order, which alone must be kept.
+
+**Test.** `FencedDiskBecomesTheLastInAnotherMigration` and `FencedDiskCeasesToBeTheLastInAnotherMigration` failed without the fix.
+
+**Still open.** A disk without a gateway from the abort until the end of the next migration keeps its order, since nothing can write to its ring. That ring equals a stale guest's.
+`IntactGuestIgnoresTheStopOrderOfAnAbortedMigration` is an expected failure. A disk that was fenced before its first service in this QEMU keeps its order too.
 
 ## A reused process id (open)
 

@@ -401,6 +401,11 @@ class StopOrderTest : public TwoDiskFixture {
     ASSERT_TRUE(client->stop_queues() && second_client->stop_queues());
     load_guest_at_destination();
   }
+  // A later connection with the same inflight region is not served.
+  void fence_first_disk() {
+    volume.token = volumes.second.token + 1;
+    restart_gateway();
+  }
   void start_first_disk_and_expect_wait() {
     connect_client(*client);
     answer_barriers();
@@ -443,6 +448,32 @@ TEST_F(StopOrderTest, StaleGuestIsNotServedWhileQemuHangsBetweenTwoStarts) {
   run_until([&] { return !volume.stall_cause.empty() || !volume.requests.empty(); });
   EXPECT_THAT(list_pending_slots(), IsEmpty());
   EXPECT_THAT(volume.stall_cause, HasSubstr("waits for QEMU or for another disk"));
+}
+
+// QEMU runs no main loop during the stops, so the second disk keeps its reference to the dirty log.
+TEST_F(StopOrderTest, StaleGuestWaitsForADiskThatDisconnectedBeforeTheFirstStop) {
+  start_logging();
+  second_client->close_socket();
+  const Instant end_time = loop->get_time() + 20ms;
+  run_until([&] { return loop->get_time() >= end_time; });
+  ASSERT_TRUE(client->stop_queues());
+  load_guest_at_destination();
+  detach_second_volume();
+  start_first_disk_and_expect_wait();
+}
+
+// QEMU's main loop has dropped the second disk's reference, so the first disk is the last to stop.
+TEST_F(StopOrderTest, IntactGuestIgnoresADiskThatItReleasedWhileDisconnected) {
+  start_logging();
+  second_client->close_socket();
+  second_client->reset_device();
+  answer_barriers();
+  ASSERT_TRUE(client->stop_queues());
+  load_guest_at_destination();
+  detach_second_volume();
+  connect_client(*client);
+  answer_barriers();
+  run_expected_failure([&] { EXPECT_THAT(list_pending_slots(), ElementsAre(3)); });
 }
 
 TEST_F(StopOrderTest, IntactGuestIsServedOnceItsLastDiskHasStarted) {
@@ -502,6 +533,37 @@ TEST_F(StopOrderTest, WaitingGuestKeepsItsStopOrderInAnotherMigration) {
   ASSERT_TRUE(client->stop_queues() && client->create_dirty_log() && client->start_queues() &&
               client->stop_queues());
   EXPECT_EQ(load_used_flags(*client), static_cast<uint16_t>(StopOrder::kNotLast));
+}
+
+// After an aborted migration, the first disk is fenced and the second is removed.
+TEST_F(StopOrderTest, FencedDiskBecomesTheLastInAnotherMigration) {
+  start_logging();
+  ASSERT_TRUE(client->stop_queues() && second_client->stop_queues());
+  fence_first_disk();
+  ASSERT_TRUE(client->create_dirty_log());
+  connect_client(*client);
+  ASSERT_TRUE(client->stop_queues());
+  EXPECT_EQ(load_used_flags(*client), static_cast<uint16_t>(StopOrder::kLast));
+}
+
+TEST_F(StopOrderTest, FencedDiskCeasesToBeTheLastInAnotherMigration) {
+  start_logging();
+  ASSERT_TRUE(second_client->stop_queues() && client->stop_queues());
+  fence_first_disk();
+  ASSERT_TRUE(client->connect_socket(get_path()) &&
+              second_client->connect_socket(get_path("second")));
+  migrate_with_death_between_stops();
+  EXPECT_EQ(load_used_flags(*client), static_cast<uint16_t>(StopOrder::kNotLast));
+}
+
+// The gateway dies, the migration is aborted, and the second disk is removed. The next migration
+// ends before the gateway returns, so it changes no ring.
+TEST_F(StopOrderTest, IntactGuestIgnoresTheStopOrderOfAnAbortedMigration) {
+  migrate_without_failure();
+  detach_second_volume();
+  connect_client(*client);
+  answer_barriers();
+  run_expected_failure([&] { EXPECT_THAT(list_pending_slots(), ElementsAre(3)); });
 }
 
 TEST_F(StopOrderTest, RingsHaveNoStopOrderBelowClusterVersion5) {

@@ -447,9 +447,13 @@ Result<> Session::record_stop_order(uint32_t index, bool was_started) {
     if (!was_started || !is_stop_order_enabled() || !queue || !queue->memory->is_logging()) {
       return;
     }
-    // A ring that has not been served since its previous stop keeps that order.
+    // A ring keeps the order from an earlier front end until it has been served in this one.
+    const std::optional<InflightRegion>& region = settings_.get_inflight_region();
+    const bool was_served =
+        region &&
+        region->get_log(index, queue->layout.size).map(&InflightLog::has_started).value_or(false);
     if (auto ring = SplitRing::map_ring(queue->memory, queue->layout);
-        ring && ring->load_stop_order() == StopOrder::kUnknown) {
+        ring && (was_served || ring->load_stop_order() == StopOrder::kUnknown)) {
       ring->store_stop_order(order);
     }
   });
