@@ -10,7 +10,7 @@ A standby also repeated the damaged copy of a snapshot without end, although an 
 **Fix.** Every cluster writes the mark, and so does a standby's import. A backup lists its volumes' marks before its transfer. If a base is marked, or uses a pack of a marked backup, the
 attempt reports it, and the next one is full. The second condition covers an increment that ran during the verification.
 
-A false mark, as from a server that denies an existing object, costs a full backup and makes a keep count keep more. It removes nothing.
+A false mark, as from a server that denies an existing object, was thought to cost only a full backup. That was [wrong](bug-false-damage-marks.md).
 
 **Rejected.** A warning alone: a scheduled `verify` or a standby has no reader for it.
 
@@ -19,4 +19,4 @@ A false mark, as from a server that denies an existing object, costs a full back
 `test_standby_imports_the_intact_copy_of_a_snapshot`.
 
 **Cost and limits.** An increment makes one more listing for each volume. With marks, it lists the lineage and reads the base's manifest once more. A standby's failing import reads the volume's manifests.
-A cluster without write access cannot leave a mark, so its job warns and names the remedy. A standby's warning is only in its worker's log, and it keeps failing on that copy. Workers of 0.3.0 neither write nor read marks.
+A cluster without write access cannot leave a mark, so its job warns and names the remedy. A standby appends the warning to its error, and keeps failing on that copy. Workers of 0.3.0 neither write nor read marks.

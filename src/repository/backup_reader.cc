@@ -21,7 +21,8 @@ Result<> add_backup(const Lineage& lineage, const JobId& id,
   const bool is_unreadable = !manifest && manifest.error().code == ErrorCode::kUnavailable &&
                              may_be_unreadable && may_be_unreadable(id);
   // A listing is not atomic: it can have a new manifest without the packs that preceded it.
-  if (is_unreadable || (!manifest && manifest.error().code == ErrorCode::kCorruption)) {
+  if (is_unreadable || (!manifest && (manifest.error().code == ErrorCode::kCorruption ||
+                                      is_omission_error(manifest.error())))) {
     manifest =
         BackupReader::open_backup(lineage.get_store(), id).map([](const BackupReader& reader) {
           return reader.get_manifest();

@@ -107,7 +107,7 @@ Result<bool> is_confirmed_commit_lost(ObjectStore& store, const std::string& com
   return is_confirmed.and_then([&](bool) { return has_object(store, key); })
       .and_then([&](bool exists) -> Result<bool> {
         if (exists && *is_confirmed) {
-          return make_error(ErrorCode::kUnavailable, "a listing has omitted {}, which exists", key);
+          return tl::unexpected(make_omission_error(key));
         }
         return *is_confirmed;
       });

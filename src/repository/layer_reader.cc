@@ -26,6 +26,16 @@ const T* find_element(const std::vector<T>& elements, Interval& blocks) {
   return &*element;
 }
 
+// Callers record damage permanently, so one faulty reply must not show any.
+template <typename Read>
+auto retry_after_error(ErrorCode code, const Read& read) {
+  auto result = read();
+  if (!result && result.error().code == code) {
+    result = read();
+  }
+  return result;
+}
+
 }  // namespace
 
 LayerReader::LayerReader(const Lineage& lineage, uint64_t job_number, std::span<const Layer> layers,
@@ -47,7 +57,9 @@ Result<std::optional<BlockRun>> LayerReader::read_run() {
       continue;
     }
     const Result<BlockRun> run =
-        segment->extent->is_zero ? BlockRun{segment->blocks} : read_data(*segment);
+        segment->extent->is_zero
+            ? BlockRun{segment->blocks}
+            : retry_after_error(ErrorCode::kCorruption, [&] { return read_data(*segment); });
     if (!run) {
       return tl::unexpected(run.error());
     }
@@ -89,7 +101,9 @@ Result<LayerReader::Segment> LayerReader::find_segment(Interval blocks) {
     if (pack == nullptr) {
       continue;
     }
-    if (const Result<> loaded = load_index(cursor, *pack); !loaded) {
+    if (const Result<> loaded =
+            retry_after_error(ErrorCode::kCorruption, [&] { return load_index(cursor, *pack); });
+        !loaded) {
       return tl::unexpected(loaded.error());
     }
     if (const PackExtent* extent = find_element(cursor.index.extents, blocks)) {
@@ -137,6 +151,7 @@ Result<BlockRun> LayerReader::read_data(const Segment& segment) {
   for (uint64_t index = 0; index < block_count; ++index) {
     if (compute_string_hash(data.substr(index * kBlockSize, kBlockSize)) !=
         cursor.index.block_hashes[data_index + index]) {
+      cursor.window_blocks = {};  // The next call reads the blocks again.
       return make_error(ErrorCode::kCorruption,
                         "{} is corrupt: the checksum of the block at volume_offset={} is wrong",
                         cursor.pack->get_key(lineage_.get_name()),
@@ -147,10 +162,11 @@ Result<BlockRun> LayerReader::read_data(const Segment& segment) {
 }
 
 Result<std::string> LayerReader::read_pack(const PackReference& pack, Interval bytes) {
-  return lineage_.get_store()
-      .get_object(lineage_.get_pack_id(pack), bytes)
-      .map_error(
-          [&](const Error& error) { return lineage_.diagnose_read_error(job_number_, error); });
+  const ObjectId& id = lineage_.get_pack_id(pack);
+  const auto read_bytes = [&] { return lineage_.get_store().get_object(id, bytes); };
+  return retry_after_error(ErrorCode::kNotFound, read_bytes).map_error([&](const Error& error) {
+    return lineage_.diagnose_read_error(job_number_, id.key, error);
+  });
 }
 
 }  // namespace steadydisk::repository

@@ -2,9 +2,24 @@
 
 #include <absl/strings/escaping.h>
 
+#include <string_view>
+
 #include "repository/format/markers.h"
 
 namespace steadydisk::repository {
+namespace {
+
+constexpr std::string_view kOmissionPrefix = "a listing has omitted ";
+
+}  // namespace
+
+Error make_omission_error(const std::string& key) {
+  return {ErrorCode::kUnavailable, fmt::format("{}{}, which exists", kOmissionPrefix, key)};
+}
+
+bool is_omission_error(const Error& error) {
+  return error.code == ErrorCode::kUnavailable && error.message.starts_with(kOmissionPrefix);
+}
 
 Result<std::string> read_object(ObjectStore& store, const ObjectInfo& object, uint64_t max_bytes) {
   if (object.size_bytes == 0 || object.size_bytes > max_bytes) {
@@ -228,8 +243,7 @@ Result<> Lineage::check_backups_listed(std::span<const uint64_t> job_numbers) co
   return find_unlisted_backups(job_numbers).and_then([&](const std::vector<uint64_t>& numbers) {
     return numbers.empty()
                ? Result<>()
-               : make_error(ErrorCode::kUnavailable, "a listing has omitted {}, which exists",
-                            format_object_key({{name_, numbers.front()}}));
+               : tl::unexpected(make_omission_error(format_object_key({{name_, numbers.front()}})));
   });
 }
 
@@ -244,7 +258,7 @@ Result<> Lineage::confirm_pruned(ObjectStore& store, const JobId& id) {
   const std::string key = format_object_key({id});
   const Result<std::string> first_byte = store.get_object({key, ""}, {0, 1});
   if (first_byte || lineage->objects_.contains(key)) {
-    return make_error(ErrorCode::kUnavailable, "a listing has omitted {}, which exists", key);
+    return tl::unexpected(make_omission_error(key));
   }
   if (first_byte.error().code != ErrorCode::kNotFound) {
     return tl::unexpected(first_byte.error());
@@ -269,7 +283,9 @@ Result<Manifest> Lineage::read_manifest(uint64_t job_number) const {
                         format_job_id(id), format_object_key({id}));
     }
     return read_object(*store_, object->second.versions.front(), kMaxManifestBytes)
-        .map_error([&](const Error& error) { return diagnose_read_error(job_number, error); })
+        .map_error([&](const Error& error) {
+          return diagnose_read_error(job_number, object->first, error);
+        })
         .and_then([&](const std::string& bytes) { return decode_manifest(id, bytes); });
   });
 }
@@ -284,7 +300,7 @@ Result<Manifest> Lineage::read_complete_manifest(uint64_t job_number) const {
       const std::string key = pack.get_key(name_);
       const auto object = objects_.find(key);
       if (object == objects_.end()) {
-        return tl::unexpected(diagnose_read_error(job_number, {ErrorCode::kNotFound, key}));
+        return tl::unexpected(diagnose_read_error(job_number, key, {ErrorCode::kNotFound, key}));
       }
       const uint64_t size_bytes = object->second.versions.front().size_bytes;
       if (size_bytes != pack.get_size_bytes()) {
@@ -321,15 +337,25 @@ const ObjectId& Lineage::get_pack_id(const PackReference& pack) const {
   return objects_.at(pack.get_key(name_)).versions.front().id;
 }
 
-Error Lineage::diagnose_read_error(uint64_t job_number, Error error) const {
+Error Lineage::diagnose_read_error(uint64_t job_number, const std::string& key, Error error) const {
   if (error.code != ErrorCode::kNotFound) {
     return error;
   }
-  const Result<> status = load_lineage(*store_, name_).and_then([&](const Lineage& current) {
-    return current.check_not_pruned(job_number);
+  const Result<bool> may_exist = load_lineage(*store_, name_).and_then([&](const Lineage& current) {
+    return current.check_not_pruned(job_number).and_then([&] {
+      // A server that has lost sight of the whole lineage gives no evidence about one object.
+      return current.objects_.empty() || current.objects_.contains(key) ? Result<bool>(true)
+                                                                        : has_object(*store_, key);
+    });
   });
-  if (!status) {
-    return status.error();
+  if (!may_exist) {
+    return may_exist.error();
+  }
+  if (*may_exist) {
+    return objects_.contains(key)
+               ? Error{ErrorCode::kUnavailable,
+                       fmt::format("a read has not found {}, which was listed", key)}
+               : make_omission_error(key);
   }
   return {ErrorCode::kCorruption, fmt::format("an object of backup={} is missing: {}",
                                               format_job_id({name_, job_number}), error.message)};

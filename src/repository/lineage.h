@@ -17,6 +17,10 @@ Result<std::string> read_object(ObjectStore& store, const ObjectInfo& object, ui
 // Needs no listing.
 Result<bool> has_object(ObjectStore& store, const std::string& key);
 
+// The kUnavailable for an object that exists, but that a listing lacks. It shows no damage.
+Error make_omission_error(const std::string& key);
+bool is_omission_error(const Error& error);
+
 struct LineageObject {
   ObjectName name;
   // Oldest first. Keys are never reused, so the first is the original, and readers use only it.
@@ -88,7 +92,8 @@ class Lineage {
 
   // Fails with kNotFound if the backup is absent or pruned.
   Result<Manifest> read_manifest(uint64_t job_number) const;
-  // Also fails, with kCorruption, unless each of its packs is listed with the expected size.
+  // Also fails unless each of its packs is listed with the expected size: with kUnavailable if an
+  // unlisted one exists, and otherwise with kCorruption.
   Result<Manifest> read_complete_manifest(uint64_t job_number) const;
   // Fails with kCorruption if an object of `manifest`, which is from read_complete_manifest(), is
   // archived, or is behind a delete marker, where a lifecycle rule may delete it at any time.
@@ -96,9 +101,10 @@ class Lineage {
   // `pack` is from read_complete_manifest().
   const ObjectId& get_pack_id(const PackReference& pack) const;
 
-  // Translates the failure of a read of the backup's objects. It loads the lineage again, to
-  // distinguish a concurrent prune (kNotFound) from damage (kCorruption).
-  Error diagnose_read_error(uint64_t job_number, Error error) const;
+  // Translates the failure to find the backup's object `key`. It loads the lineage again, to
+  // distinguish a concurrent prune (kNotFound) from damage (kCorruption). A restarting server can
+  // deny an existing object, so it gives kUnavailable unless that listing and a read both lack it.
+  Error diagnose_read_error(uint64_t job_number, const std::string& key, Error error) const;
 
   ObjectStore& get_store() const { return *store_; }
   const std::string& get_name() const { return name_; }

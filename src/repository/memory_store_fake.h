@@ -32,7 +32,7 @@ class MemoryStore final : public ObjectStore {
         return make_error(ErrorCode::kUnavailable, "cannot read {}", id.key);
       }
       const auto object = objects.find(id.key);
-      if (object == objects.end()) {
+      if (object == objects.end() || (is_read_missing && is_read_missing(id.key))) {
         return make_error(ErrorCode::kNotFound, "{} does not exist", id.key);
       }
       if (bytes.end > object->second.size()) {
@@ -73,7 +73,8 @@ class MemoryStore final : public ObjectStore {
   std::map<std::string, std::string> objects;
   // Runs before each operation, after a write and within a listing. Its error is the operation's.
   std::function<Result<>()> hook;
-  std::function<bool(const std::string& key)> is_unlisted;  // Makes listings omit objects.
+  std::function<bool(const std::string& key)> is_unlisted;      // Makes listings omit objects.
+  std::function<bool(const std::string& key)> is_read_missing;  // Makes reads give kNotFound.
   std::string unreadable_key;
   size_t max_object_count = SIZE_MAX;
   uint64_t written_bytes = 0;

@@ -188,6 +188,10 @@ Result<> run_checked_job(Attempt& attempt) {
     report_unreadable_pack(attempt, result.error());
   }
   mark_damage(attempt);
+  // The manager keeps only the error of a standby's poll.
+  if (!result && attempt.get_job().has_standby() && !attempt.result.warnings().empty()) {
+    result.error().message += "; " + *attempt.result.warnings().rbegin();
+  }
   return result;
 }
 

@@ -376,6 +376,118 @@ TEST_F(AttemptTest, DamageThatAnotherClusterFindsIsNeitherCountedNorInherited) {
   EXPECT_EQ(start_increment(30).error(), "");
 }
 
+TEST_F(AttemptTest, TransientNotFoundMarksNoBackup) {
+  for (const auto kind : {repository::ObjectKind::kPack, repository::ObjectKind::kManifest}) {
+    const std::string key = format_object_key({{lineage_, 3}, kind});
+    for (int first_index = 0; first_index < 4; ++first_index) {
+      for (const int fault_count : {1, 2, 100}) {
+        int read_index = -first_index - 1;
+        store_.is_read_missing = [&](const std::string& read_key) {
+          return read_key == key && ++read_index >= 0 && read_index < fault_count;
+        };
+        ASSERT_THAT(verify_volume().damaged_backup_ids(), IsEmpty())
+            << key << " first_index=" << first_index << " fault_count=" << fault_count;
+      }
+    }
+  }
+}
+
+TEST_F(AttemptTest, ListedPackThatNoReadFindsIsMarkedInTheFourthAttempt) {
+  const std::string key = format_object_key({{lineage_, 3}, repository::ObjectKind::kPack});
+  assignment_.set_failure_count(3);
+  int read_count = 0;
+  store_.is_read_missing = [&](const auto& read_key) {
+    return read_key == key && ++read_count == 1;
+  };
+  EXPECT_EQ(verify_volume().error(), "");
+  store_.is_read_missing = [&](const auto& read_key) { return read_key == key; };
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/3"));
+}
+
+TEST_F(AttemptTest, TransientChecksumErrorMarksNoBackup) {
+  const std::string key = format_object_key({{lineage_, 3}, repository::ObjectKind::kPack});
+  const std::string intact = store_.objects.at(key);
+  for (const int corrupt_index : {0, 1}) {  // The pack's index, and then its data.
+    int read_index = 0;
+    store_.is_read_missing = [&](const std::string& read_key) {
+      if (read_key == key) {
+        const bool is_corrupt = read_index++ == corrupt_index;
+        store_.objects.at(key) = is_corrupt ? std::string(intact.size(), 'x') : intact;
+      }
+      return false;
+    };
+    EXPECT_EQ(verify_volume().error(), "");
+  }
+}
+
+TEST_F(AttemptTest, VerificationMarksNoBackupWhosePackOrCommitIsOnlyUnlisted) {
+  get_state().add_backup_job_numbers(2);
+  for (const std::string& key : {format_object_key({{lineage_, 3}, repository::ObjectKind::kPack}),
+                                 std::string("groups/2")}) {
+    store_.is_unlisted = [&](const std::string& listed_key) { return listed_key == key; };
+    for (const uint32_t failure_count : {0, 3}) {
+      assignment_.set_failure_count(failure_count);
+      const proto::JobResult result = verify_volume();
+      EXPECT_THAT(result.error(), HasSubstr("has omitted " + key));
+      EXPECT_THAT(result.damaged_backup_ids(), IsEmpty());
+    }
+  }
+}
+
+TEST_F(AttemptTest, BackupAbandonsAnUnlistedBaseOnlyInItsFourthAttempt) {
+  // The mark makes the attempt read its base's manifest, although the cluster is not accessed.
+  ASSERT_TRUE(mark_damaged_backups(store_, lineage_, {9}));
+  assignment_.mutable_job()->mutable_backup();
+  proto::JobVolume& volume = *assignment_.mutable_job()->add_volumes();
+  volume.set_lineage(lineage_);
+  volume.set_base_snapshot("s3");
+  volume.set_base_job_number(3);
+  for (const auto kind : {repository::ObjectKind::kPack, repository::ObjectKind::kManifest}) {
+    const std::string key = format_object_key({{lineage_, 3}, kind});
+    store_.is_unlisted = [&](const std::string& listed_key) { return listed_key == key; };
+    assignment_.set_failure_count(0);
+    EXPECT_THAT(run_attempt().damaged_backup_ids(), IsEmpty()) << key;
+    assignment_.set_failure_count(3);
+    EXPECT_THAT(run_attempt().error(), HasSubstr("the next attempt is full")) << key;
+    ASSERT_TRUE(delete_damage_marks(store_, lineage_, {{3, 4}}));
+  }
+  store_.is_unlisted = nullptr;
+  store_.is_read_missing = [&](const std::string& key) { return key == get_manifest_key(3); };
+  EXPECT_THAT(run_attempt().error(), HasSubstr("the next attempt is full"));
+}
+
+TEST_F(AttemptTest, StandbyThatCannotMarkDamageReportsTheRemedy) {
+  store_.max_object_count = 0;
+  assignment_.set_cluster_id(2);
+  proto::StandbyJob& job = *assignment_.mutable_job()->mutable_standby();
+  job.mutable_standby()->add_members()->set_backup_id(lineage_ + "/2");
+  job.add_volumes();
+  Attempt attempt{assignment_, store_, progress_};
+  attempt.access_cluster = [&](ClusterAction) -> Result<> {
+    attempt.result.add_damaged_backup_ids(lineage_ + "/3");
+    return make_error(ErrorCode::kCorruption, "the import has failed");
+  };
+  const Result<> status = run_job(attempt);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("the import has failed"));
+  EXPECT_THAT(status.error().message, HasSubstr("on the cluster that wrote"));
+}
+
+TEST_F(AttemptTest, StandbyAbandonsAPartlyImportedCutThatIsMarked) {
+  write_cut(4);
+  write_cut(5);
+  proto::StandbyJob job;
+  job.mutable_standby()->add_members()->set_backup_id(lineage_ + "/3");
+  job.mutable_standby()->add_members()->set_backup_id(peer_ + "/3");
+  job.add_volumes();
+  job.add_volumes()->set_import_identity("4");
+  proto::StandbyReport report;
+  const Source source = read_source(store_, job, report).value();
+  EXPECT_EQ(select_unmarked_cut(store_, job, source).value().at(1).id.number, 4);
+  ASSERT_TRUE(mark_damaged_backups(store_, peer_, {4}));
+  EXPECT_EQ(select_unmarked_cut(store_, job, source).value().at(1).id.number, 5);
+}
+
 TEST_F(AttemptTest, ClusterThatCannotMarkDamageNamesTheRemedy) {
   store_.objects.at(format_object_key({{lineage_, 3}, repository::ObjectKind::kPack})).back() ^= 1;
   store_.max_object_count = 0;
@@ -717,7 +829,7 @@ TEST_F(AttemptTest, KeepCountRetainsAWholeCutBehindACommitWithoutItsReusedMember
   EXPECT_THAT(run_attempt().prune_selection().lineages().at(lineage_).numbers(),
               ElementsAre(1, 2, 3));
 
-  // So it does behind a backup of only this volume, but not once the other member is damaged.
+  // So it does behind a backup of only this volume, even if the other member is marked.
   auto request = repository::make_request({lineage_, 6}, 0, 2);
   request.header.snapshot.epoch = 6;
   request.header.snapshot.group_volume_count = 2;
@@ -726,7 +838,24 @@ TEST_F(AttemptTest, KeepCountRetainsAWholeCutBehindACommitWithoutItsReusedMember
               ElementsAre(1, 2, 3, 5));
   ASSERT_TRUE(mark_damaged_backups(store_, peer, {4}));
   EXPECT_THAT(run_attempt().prune_selection().lineages().at(lineage_).numbers(),
-              ElementsAre(1, 2, 3, 4, 5));
+              ElementsAre(1, 2, 3, 5));
+  write_cut(7);
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3, 4, 5, 6));
+}
+
+TEST_F(AttemptTest, KeepCountRetainsTheLastWholeCutDespiteAMark) {
+  write_cut(4);
+  write_member({lineage_, 5}, 5, "");
+  write_member({lineage_, 6}, 6, "");
+  for (const std::string& name : {lineage_, peer_}) {
+    ASSERT_TRUE(mark_damaged_backups(store_, name, {4}));
+    EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3, 5)) << name;
+    ASSERT_TRUE(delete_damage_marks(store_, name, {{4, 5}}));
+  }
+  get_state().add_corrupt_job_numbers(4);
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3, 5));
+  write_cut(7);
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3, 4, 5, 6));
 }
 
 TEST_F(AttemptTest, KeepCountRetainsTheCommittedCopyOfARepeatedBackup) {

@@ -27,6 +27,14 @@ Error handle_repository_error(Attempt& attempt, const proto::JobVolume& volume, 
       (error.code != ErrorCode::kCorruption && error.code != ErrorCode::kNotFound)) {
     return error;
   }
+  // One listing shows no loss, but a persistent omission must not stop the volume's backups.
+  if (error.code == ErrorCode::kNotFound && !attempt.suspects_unreadable_object()) {
+    if (const Result<> pruned = repository::Lineage::confirm_pruned(
+            attempt.store, {volume.lineage(), volume.base_job_number()});
+        !pruned && pruned.error().code == ErrorCode::kUnavailable) {
+      return pruned.error();
+    }
+  }
   attempt.result.add_damaged_backup_ids(
       repository::format_job_id({volume.lineage(), volume.base_job_number()}));
   return {ErrorCode::kUnavailable,
@@ -197,15 +205,36 @@ Result<> check_base_unmarked(repository::ObjectStore& store, const JobId& base) 
       });
 }
 
+// From the job's fourth attempt on, fails with kCorruption if a listing omits a pack of the base,
+// or if no read finds its listed manifest.
+Result<> check_base_listed(const Attempt& attempt, const JobId& base) {
+  if (!attempt.suspects_unreadable_object()) {
+    return {};
+  }
+  const Result<repository::Manifest> manifest =
+      repository::Lineage::load_lineage(attempt.store, base.lineage)
+          .and_then(
+              [&](const auto& lineage) { return lineage.read_complete_manifest(base.number); });
+  if (!manifest && manifest.error().code == ErrorCode::kUnavailable &&
+      (repository::is_omission_error(manifest.error()) ||
+       !repository::has_object(attempt.store, repository::format_object_key({base}))
+            .value_or(true))) {
+    return make_error(ErrorCode::kCorruption, "{}", manifest.error().message);
+  }
+  return {};
+}
+
 // The catalog lacks the damage that another cluster has found. It reports every unusable base, so
 // that a group does not need an attempt for each.
 Result<> check_bases_unmarked(Attempt& attempt) {
   Result<> result;
   for (const proto::JobVolume& volume : attempt.get_job().volumes()) {
-    const Result<> usable =
-        volume.base_snapshot().empty()
-            ? Result<>()
-            : check_base_unmarked(attempt.store, {volume.lineage(), volume.base_job_number()});
+    const JobId base{volume.lineage(), volume.base_job_number()};
+    const Result<> usable = volume.base_snapshot().empty()
+                                ? Result<>()
+                                : check_base_listed(attempt, base).and_then([&] {
+                                    return check_base_unmarked(attempt.store, base);
+                                  });
     if (usable) {
       continue;
     }

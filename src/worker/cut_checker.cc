@@ -1,6 +1,7 @@
 #include "worker/cut_checker.h"
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "repository/backup_reader.h"
@@ -64,15 +65,29 @@ Result<std::set<uint64_t>> CutChecker::find_restorable_backups(
   return numbers;
 }
 
+bool CutChecker::has_found_marks() const {
+  return std::ranges::any_of(
+      members_, [](const auto& entry) { return !entry.second.damaged_numbers.empty(); });
+}
+
+CutChecker& CutChecker::get_mark_ignoring_checker() {
+  if (!mark_ignoring_checker_) {
+    mark_ignoring_checker_ = std::make_unique<CutChecker>(*store_);
+    mark_ignoring_checker_->ignores_marks_ = true;
+  }
+  return *mark_ignoring_checker_;
+}
+
 Result<CutChecker::Member*> CutChecker::load_member(const std::string& lineage) {
   if (const auto known = members_.find(lineage); known != members_.end()) {
     return &known->second;
   }
   return repository::Lineage::load_lineage(*store_, lineage)
       .and_then([&](repository::Lineage loaded) {
-        return list_damaged_backups(*store_, lineage).map([&](std::set<uint64_t> numbers) {
-          return &members_.emplace(lineage, Member{std::move(loaded), std::move(numbers)})
-                      .first->second;
+        const Result<std::set<uint64_t>> marked_numbers =
+            ignores_marks_ ? std::set<uint64_t>() : list_damaged_backups(*store_, lineage);
+        return marked_numbers.map([&](const std::set<uint64_t>& numbers) {
+          return &members_.emplace(lineage, Member{std::move(loaded), numbers}).first->second;
         });
       });
 }

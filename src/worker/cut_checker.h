@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
@@ -26,6 +27,11 @@ class CutChecker {
       std::span<const repository::BackupHeader> backups,
       std::span<const repository::BackupHeader> all_backups);
 
+  // True if a lineage that a search has loaded has a damage mark.
+  bool has_found_marks() const;
+  // A checker that ignores damage marks. It has a cache of its own.
+  CutChecker& get_mark_ignoring_checker();
+
  private:
   using CutIdentities = std::map<uint64_t, std::string>;  // By job number.
 
@@ -47,6 +53,8 @@ class CutChecker {
                                std::span<const repository::BackupHeader> backups);
 
   repository::ObjectStore* store_;
+  bool ignores_marks_ = false;
+  std::unique_ptr<CutChecker> mark_ignoring_checker_;
   std::map<std::string, Member> members_;  // By lineage.
   // By id. The empty one is that of a backup without a commit.
   std::map<std::string, Result<repository::GroupCommit>> commits_{{"", repository::GroupCommit()}};

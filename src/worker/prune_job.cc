@@ -90,14 +90,21 @@ Result<std::set<uint64_t>> find_retained_backups(const proto::Job& job,
   // That does not replace the first search, because only the catalog may record the damage.
   proto::LineageState own_damage;
   *own_damage.mutable_corrupt_job_numbers() = state.corrupt_job_numbers();
-  return checker.find_restorable_backups(list_counted_backups(job, state, listing), all)
-      .and_then([&](std::set<uint64_t> numbers) {
-        return checker.find_restorable_backups(list_counted_backups(job, own_damage, listing), all)
-            .map([&](std::set<uint64_t> further_numbers) {
-              numbers.merge(further_numbers);
-              return numbers;
-            });
-      });
+  std::set<uint64_t> numbers;
+  const auto add_restorable_backups = [&](CutChecker& cut_checker,
+                                          const proto::LineageState& damage) {
+    return cut_checker.find_restorable_backups(list_counted_backups(job, damage, listing), all)
+        .map([&](std::set<uint64_t> found_numbers) { numbers.merge(found_numbers); });
+  };
+  return add_restorable_backups(checker, state)
+      .and_then([&] { return add_restorable_backups(checker, own_damage); })
+      .and_then([&] {
+        // A record of damage can be false, so it must not remove what is retained without it.
+        return checker.has_found_marks() || !state.corrupt_job_numbers().empty()
+                   ? add_restorable_backups(checker.get_mark_ignoring_checker(), {})
+                   : Result<>();
+      })
+      .map([&] { return numbers; });
 }
 
 // Adds the marked backups that the catalog has lost, and reports them to the manager.

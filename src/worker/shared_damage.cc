@@ -47,6 +47,7 @@ Result<> report_lineage(Attempt& attempt, const repository::Lineage& lineage,
 
 bool is_pack_unreadable(const Attempt& attempt, const Error& error) {
   return error.code == ErrorCode::kUnavailable && attempt.suspects_unreadable_object() &&
+         !repository::is_omission_error(error) &&
          error.message.find(repository::kLineagePrefix) != std::string::npos &&
          check_marker(attempt.store).has_value();
 }

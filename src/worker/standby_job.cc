@@ -201,9 +201,8 @@ Result<> run_standby_update(Attempt& attempt) {
   const proto::StandbyJob& job = attempt.get_job().standby();
   const Result<Source> source =
       read_source(attempt.store, job, *attempt.result.mutable_standby_report());
-  const Result<Cut> next_cut = source.and_then([&](const Source& found) {
-    return select_next_cut(job, found.candidates, found.published_identities);
-  });
+  const Result<Cut> next_cut = source.and_then(
+      [&](const Source& found) { return select_unmarked_cut(attempt.store, job, found); });
   if (!next_cut) {
     return tl::unexpected(next_cut.error());
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -195,6 +196,25 @@ Result<Source> read_source(repository::ObjectStore& store, const proto::StandbyJ
     report.set_is_request_passed(is_passed);
     return Source{std::move(candidates)};
   });
+}
+
+Result<Cut> select_unmarked_cut(repository::ObjectStore& store, const proto::StandbyJob& job,
+                                const Source& source) {
+  Result<Cut> cut = select_next_cut(job, source.candidates, source.published_identities);
+  if (!cut) {
+    return cut;
+  }
+  proto::StandbyJob unconstrained_job = job;
+  unconstrained_job.set_ignores_partial_cut(true);
+  const Result<Cut> newest_cut =
+      select_next_cut(unconstrained_job, source.candidates, source.published_identities);
+  // Storage that refuses the listing of the marks must not stop the standby.
+  const auto is_marked = [&](const repository::BackupHeader& header) {
+    const Result<std::set<uint64_t>> numbers = list_damaged_backups(store, header.id.lineage);
+    return numbers && numbers->contains(header.id.number);
+  };
+  return newest_cut && *newest_cut != *cut && std::ranges::any_of(*cut, is_marked) ? newest_cut
+                                                                                   : cut;
 }
 
 Result<> check_lineages_continue(repository::ObjectStore& store, const proto::Standby& standby) {

@@ -18,6 +18,10 @@ struct Source {
 Result<Source> read_source(repository::ObjectStore& store, const proto::StandbyJob& job,
                            proto::StandbyReport& report);
 
+// As select_next_cut(), but a partly imported cut has no priority if a member is marked as damaged.
+Result<Cut> select_unmarked_cut(repository::ObjectStore& store, const proto::StandbyJob& job,
+                                const Source& source);
+
 // Fails if the source has backed up a newer volume under the name of a member.
 Result<> check_lineages_continue(repository::ObjectStore& store, const proto::Standby& standby);
 

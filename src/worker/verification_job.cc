@@ -101,6 +101,15 @@ Result<bool> is_commit_lost(const repository::BackupHeader& header,
   return false;
 }
 
+// A listing has not found the commit of `header`, which a read must confirm.
+Result<> confirm_commit_absent(repository::ObjectStore& store,
+                               const repository::BackupHeader& header) {
+  const std::string key = repository::format_group_commit_key(header.group_commit_id);
+  return repository::has_object(store, key).and_then([&](bool exists) {
+    return exists ? tl::unexpected(repository::make_omission_error(key)) : Result<>();
+  });
+}
+
 void add_backup_once(const repository::BackupHeader& header,
                      std::vector<repository::BackupHeader>& backups) {
   if (std::ranges::count(backups, header.id, &repository::BackupHeader::id) == 0) {
@@ -173,6 +182,11 @@ Result<> run_verification(Attempt& attempt) {
         may_be_unfinished ? is_commit_lost(header, *all_backups, *lineages) : true;
     if (!is_damaged) {
       return tl::unexpected(is_damaged.error());
+    }
+    if (*is_damaged && is_uncommitted(backup)) {
+      if (Result<> absent = confirm_commit_absent(attempt.store, header); !absent) {
+        return absent;
+      }
     }
     if (*is_damaged) {
       record_damage(backup.id, backup.error);
