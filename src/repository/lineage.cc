@@ -10,6 +10,7 @@ namespace steadydisk::repository {
 namespace {
 
 constexpr std::string_view kOmissionPrefix = "a listing has omitted ";
+constexpr std::string_view kStaleListingPrefix = "a read has not found ";
 
 }  // namespace
 
@@ -19,6 +20,10 @@ Error make_omission_error(const std::string& key) {
 
 bool is_omission_error(const Error& error) {
   return error.code == ErrorCode::kUnavailable && error.message.starts_with(kOmissionPrefix);
+}
+
+bool is_stale_listing_error(const Error& error) {
+  return error.code == ErrorCode::kUnavailable && error.message.starts_with(kStaleListingPrefix);
 }
 
 Result<std::string> read_object(ObjectStore& store, const ObjectInfo& object, uint64_t max_bytes) {
@@ -341,12 +346,26 @@ Error Lineage::diagnose_read_error(uint64_t job_number, const std::string& key, 
   if (error.code != ErrorCode::kNotFound) {
     return error;
   }
-  const Result<bool> may_exist = load_lineage(*store_, name_).and_then([&](const Lineage& current) {
-    return current.check_not_pruned(job_number).and_then([&] {
+  const auto may_be_listed = [&] {
+    return load_lineage(*store_, name_).and_then([&](const Lineage& current) {
       // A server that has lost sight of the whole lineage gives no evidence about one object.
-      return current.objects_.empty() || current.objects_.contains(key) ? Result<bool>(true)
-                                                                        : has_object(*store_, key);
+      return current.check_not_pruned(job_number).map([&] {
+        return current.objects_.empty() || current.objects_.contains(key);
+      });
     });
+  };
+  const Result<bool> may_exist = may_be_listed().and_then([&](bool is_listed) -> Result<bool> {
+    if (is_listed) {
+      return true;
+    }
+    // Retries would delay each listing of each backup that references the object.
+    const Result<std::string> first_byte = store_->probe_object(key);
+    if (first_byte || first_byte.error().code == ErrorCode::kNotFound) {
+      return first_byte.has_value();
+    }
+    // MinIO omits an object with corrupt metadata from listings, and fails its reads with status
+    // 500. An outage fails the next listing too.
+    return may_be_listed();
   });
   if (!may_exist) {
     return may_exist.error();
@@ -354,7 +373,7 @@ Error Lineage::diagnose_read_error(uint64_t job_number, const std::string& key, 
   if (*may_exist) {
     return objects_.contains(key)
                ? Error{ErrorCode::kUnavailable,
-                       fmt::format("a read has not found {}, which was listed", key)}
+                       fmt::format("{}{}, which was listed", kStaleListingPrefix, key)}
                : make_omission_error(key);
   }
   return {ErrorCode::kCorruption, fmt::format("an object of backup={} is missing: {}",

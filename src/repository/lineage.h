@@ -20,6 +20,8 @@ Result<bool> has_object(ObjectStore& store, const std::string& key);
 // The kUnavailable for an object that exists, but that a listing lacks. It shows no damage.
 Error make_omission_error(const std::string& key);
 bool is_omission_error(const Error& error);
+// True for the kUnavailable about an object that is listed, but that a read has not found.
+bool is_stale_listing_error(const Error& error);
 
 struct LineageObject {
   ObjectName name;
@@ -103,7 +105,7 @@ class Lineage {
 
   // Translates the failure to find the backup's object `key`. It loads the lineage again, to
   // distinguish a concurrent prune (kNotFound) from damage (kCorruption). A restarting server can
-  // deny an existing object, so it gives kUnavailable unless that listing and a read both lack it.
+  // deny an existing object, so it gives kUnavailable if that listing or a read finds it.
   Error diagnose_read_error(uint64_t job_number, const std::string& key, Error error) const;
 
   ObjectStore& get_store() const { return *store_; }

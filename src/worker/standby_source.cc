@@ -19,6 +19,11 @@ namespace {
 
 using repository::Lineage;
 
+// It shows no damage, but can be permanent, and must then not hide the later backups.
+bool is_listing_mismatch(const Error& error) {
+  return repository::is_omission_error(error) || repository::is_stale_listing_error(error);
+}
+
 Result<Candidates> read_headers(const Lineage& lineage, uint64_t applied_job_number) {
   Candidates candidates;
   Result<> newest_status;
@@ -26,11 +31,16 @@ Result<Candidates> read_headers(const Lineage& lineage, uint64_t applied_job_num
     if (id.number <= applied_job_number) {
       continue;
     }
-    const Result<repository::Manifest> manifest = repository::read_visible_manifest(lineage, id);
+    Result<repository::Manifest> manifest = repository::read_visible_manifest(lineage, id);
+    if (!manifest && is_listing_mismatch(manifest.error())) {
+      manifest = repository::BackupReader::open_backup(lineage.get_store(), id)
+                     .map([](const auto& reader) { return reader.get_manifest(); });
+    }
     if (manifest) {
       candidates.push_back(manifest->header);
       newest_status = {};
-    } else if (manifest.error().code == ErrorCode::kCorruption) {
+    } else if (manifest.error().code == ErrorCode::kCorruption ||
+               is_listing_mismatch(manifest.error())) {
       newest_status = tl::unexpected(manifest.error());
     } else if (manifest.error().code != ErrorCode::kNotFound &&            // Pruned.
                manifest.error().code != ErrorCode::kFailedPrecondition) {  // Uncommitted.

@@ -44,6 +44,9 @@ class TimedStore final : public repository::ObjectStore {
   Result<std::string> get_object(const repository::ObjectId& id, Interval bytes) override {
     return timer_.time_call([&] { return store_.get_object(id, bytes); });
   }
+  Result<std::string> probe_object(const std::string& key) override {
+    return timer_.time_call([&] { return store_.probe_object(key); });
+  }
   Result<std::vector<repository::ObjectInfo>> list_objects(const std::string& prefix) override {
     return timer_.time_call([&] { return store_.list_objects(prefix); });
   }

@@ -34,6 +34,9 @@ class TombstoneDamageStore final : public repository::ObjectStore {
                       uint64_t retain_until_unix_seconds) override {
     return store_.put_object(key, contents, retain_until_unix_seconds);
   }
+  Result<std::string> probe_object(const std::string& key) override {
+    return store_.probe_object(key);
+  }
   Result<std::vector<repository::ObjectInfo>> list_objects(const std::string& prefix) override {
     return store_.list_objects(prefix);
   }

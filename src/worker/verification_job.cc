@@ -14,6 +14,7 @@
 #include "worker/backup_selection.h"
 #include "worker/damage_marks.h"
 #include "worker/lineage_index.h"
+#include "worker/repository_access.h"
 #include "worker/shared_damage.h"
 #include "worker/stream_conversion.h"
 
@@ -137,8 +138,15 @@ Result<> run_verification(Attempt& attempt) {
   const proto::VerifyJob& job = attempt.get_job().verify();
   const auto lineages =
       load_indexed_lineages(attempt.store, make_id_prefix(job.selection(), job.shard()));
-  const auto all_backups =
-      lineages.and_then([](const auto& loaded) { return repository::list_backups(loaded); });
+  // A listed manifest counts as lost if reads still do not find it in the fourth attempt.
+  const auto is_manifest_lost = [&](const repository::JobId& id) {
+    return attempt.suspects_unreadable_object() &&
+           !repository::has_object(attempt.store, repository::format_object_key({id}))
+                .value_or(true) &&
+           check_marker(attempt.store).has_value();
+  };
+  const auto all_backups = lineages.and_then(
+      [&](const auto& loaded) { return repository::list_backups(loaded, is_manifest_lost); });
   if (!all_backups) {
     return tl::unexpected(all_backups.error());
   }
@@ -146,7 +154,9 @@ Result<> run_verification(Attempt& attempt) {
   std::optional<Error> first_error;
   const auto record_damage = [&](const repository::JobId& backup_id, const Error& error) {
     const std::string id = repository::format_job_id(backup_id);
-    const Error damage{error.code, fmt::format("backup {} is unusable: {}", id, error.message)};
+    const Error damage{
+        repository::is_stale_listing_error(error) ? ErrorCode::kCorruption : error.code,
+        fmt::format("backup {} is unusable: {}", id, error.message)};
     spdlog::error("{}", damage.message);
     attempt.result.add_damaged_backup_ids(id);
     first_error = first_error.value_or(damage);

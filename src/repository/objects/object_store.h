@@ -48,6 +48,10 @@ class ObjectStore {
   // Returns exactly the nonempty range `bytes`, or kCorruption if the object ends before its end
   // or is archived.
   virtual Result<std::string> get_object(const ObjectId& id, Interval bytes) = 0;
+  // Reads the first byte, without retries after kUnavailable.
+  virtual Result<std::string> probe_object(const std::string& key) {
+    return get_object({key, ""}, {0, 1});
+  }
 
   // Every version of every valid key that starts with `prefix`, sorted by key and then from the
   // oldest version to the newest. It includes the versions behind a delete marker.

@@ -155,7 +155,7 @@ Result<std::string> S3Client::send_request(const S3Request& request) {
     if (body) {
       return body;
     }
-    if (body.error().code != ErrorCode::kUnavailable ||
+    if (body.error().code != ErrorCode::kUnavailable || !request.allows_retries ||
         attempt_count >= config_.max_attempt_count) {
       return make_error(body.error().code, "{} {} failed (attempt_count={}): {}", request.method,
                         url, attempt_count, body.error().message);

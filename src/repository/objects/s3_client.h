@@ -35,6 +35,7 @@ struct S3Request {
   std::vector<std::string> headers;
   std::string_view body;
   size_t max_reply_bytes = 16 << 20;
+  bool allows_retries = true;
 };
 
 // Signed requests to one bucket, over a persistent connection. One thread at a time may use it.

@@ -48,6 +48,11 @@ class S3Store final : public ObjectStore {
     return body;
   }
 
+  Result<std::string> probe_object(const std::string& key) override {
+    return send_object_request(
+        {key, ""}, {.method = "GET", .headers = {"Range: bytes=0-0"}, .allows_retries = false});
+  }
+
   Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {
     const std::string full_prefix = key_prefix_ + prefix;
     S3Request request{.method = "GET"};
