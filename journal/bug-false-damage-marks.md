@@ -8,7 +8,7 @@
 2. The same reply to a standby made the source's next backup full, which the half-full standby could not import.
 3. A group's standby kept repeating a partly imported cut with an unreadable pack, although the source had marked it and made a full backup.
 4. A standby without write access warned about the missing mark only in its worker's log.
-5. A standby records no pack that the server's own checksum makes unreadable. This stays open.
+5. A standby records no pack that the server's own checksum makes unreadable. That has [its own fix](bug-standby-ignores-unreadable-pack.md).
 
 **Cause.** `Lineage::diagnose_read_error` turned one kNotFound into kCorruption, and nothing clears a mark. The search for the last whole cut skipped marked backups. A standby gave up a partial cut
 only after kCorruption or kNoSpace.
@@ -26,12 +26,20 @@ only after kCorruption or kNoSpace.
 
 - Clearing a mark after a successful `verify`: locked buckets refuse it, and the catalog and the full backup have followed already.
 - Marking an unreadable pack after a standby's fourth failed poll (5). Polls fail for any reason and without end, so each short outage would satisfy the count, and one more failed read would write a false mark.
-  It needs a count for each pack, which the manager would have to carry between polls. `test_standby_records_an_unreadable_pack` is an expected failure.
+  It needs a count for each pack.
 
 **Tests.** In `AttemptTest`: `TransientNotFoundMarksNoBackup`, `TransientChecksumErrorMarksNoBackup`, `ListedPackThatNoReadFindsIsMarkedInTheFourthAttempt`,
 `VerificationMarksNoBackupWhosePackOrCommitIsOnlyUnlisted`, `BackupAbandonsAnUnlistedBaseOnlyInItsFourthAttempt`, `KeepCountRetainsTheLastWholeCutDespiteAMark`,
 `StandbyAbandonsAPartlyImportedCutThatIsMarked` and `StandbyThatCannotMarkDamageReportsTheRemedy`. `KeepCountRetainsAWholeCutBehindACommitWithoutItsReusedMember` had expected the removal of the
-last whole cut after a mark. It now expects that only after a newer whole cut.
+last whole cut after a mark. It now expects that only after a newer whole cut. An independent reader (a model) found that it would then pass if marks were ignored, and added a marked newer cut.
 
-**Cost and limits.** While listings omit an existing pack, the volume's listings, verifications, prunes and standbys fail and name it, as for an omitted manifest. They used to treat its backups as damaged.
+**Regressions of this fix**, which another independent tester (a model) found:
+
+- MinIO omits a pack with a corrupt `xl.meta` from listings, and fails its reads with status 500. The confirming read then gave kUnavailable for ever, which stopped the volume's backups and standbys.
+  Now a pack is also missing if that read fails between two nonempty listings that lack it. The read has no retries, since those take 23 s for each backup that references the pack.
+  Tests: `PackThatIsUnlistedAndUnreadableIsDamaged` and `OutageDuringTheReadOfAnUnlistedPackMarksNoBackup`.
+- A listed manifest that no read finds stopped a standby, although a later full backup existed. If listings and reads disagree twice, a standby now skips the backup in favour of a later one, without a mark.
+  `verify` marks such a manifest in its fourth attempt. Tests: `StandbySkipsABackupOnWhichListingsAndReadsDisagree` and `ListedManifestThatNoReadFindsIsMarkedInTheFourthAttempt`.
+
+**Cost and limits.** While listings omit an existing pack, the volume's listings, verifications and prunes fail and name it, as for an omitted manifest. They used to treat its backups as damaged.
 A damaged whole cut stays until a newer whole one exists. A server that fails a pack in a job's fourth attempt, or twice corrupts a reply, still causes a false mark. So does one corrupt reply for a manifest.

@@ -187,6 +187,7 @@ Result<> run_checked_job(Attempt& attempt) {
   } else if (!result) {
     report_unreadable_pack(attempt, result.error());
   }
+  record_standby_poll(attempt, result);
   mark_damage(attempt);
   // The manager keeps only the error of a standby's poll.
   if (!result && attempt.get_job().has_standby() && !attempt.result.warnings().empty()) {
@@ -209,8 +210,9 @@ Result<> run_job(Attempt& attempt) {
     return run_checked_job(attempt);
   }
   TombstoneDamageStore store(attempt.store);
-  Attempt tolerant_attempt{attempt.assignment, store, attempt.progress, attempt.access_cluster,
-                           attempt.start_unix_seconds};
+  Attempt tolerant_attempt{attempt.assignment,         store,
+                           attempt.progress,           attempt.access_cluster,
+                           attempt.start_unix_seconds, attempt.pack_failures};
   Result<> result = run_checked_job(tolerant_attempt);
   attempt.result.MergeFrom(tolerant_attempt.result);
   return result;

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "control/jobs.pb.h"
 #include "repository/objects/object_store.h"
+#include "worker/pack_failure_history.h"
 #include "worker/timed_store.h"
 
 namespace steadydisk::backup {
@@ -35,7 +36,8 @@ struct Attempt {
   // Runs its argument with connections to the cluster.
   std::function<Result<>(ClusterAction)> access_cluster;
   uint64_t start_unix_seconds = 0;
-  proto::JobResult result;  // It is reported after a failure too.
+  PackFailureHistory* pack_failures = nullptr;  // The worker's.
+  proto::JobResult result;                      // It is reported after a failure too.
 
   const proto::Job& get_job() const { return assignment.job(); }
   const proto::LineageState& get_lineage_state(const std::string& lineage) const {

@@ -404,6 +404,41 @@ TEST_F(AttemptTest, ListedPackThatNoReadFindsIsMarkedInTheFourthAttempt) {
   EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/3"));
 }
 
+TEST_F(AttemptTest, ListedManifestThatNoReadFindsIsMarkedInTheFourthAttempt) {
+  store_.is_read_missing = [&](const std::string& key) { return key == get_manifest_key(3); };
+  assignment_.set_failure_count(3);
+  const proto::JobResult result = verify_volume();
+  EXPECT_THAT(result.damaged_backup_ids(), ElementsAre(lineage_ + "/3"));
+  EXPECT_EQ(get_job_status(result).error().code, ErrorCode::kCorruption);
+  EXPECT_EQ(result.totals().backup_count(), 2);
+}
+
+TEST_F(AttemptTest, StandbySkipsABackupOnWhichListingsAndReadsDisagree) {
+  proto::StandbyJob job;
+  job.mutable_standby()->add_members()->set_backup_id(lineage_ + "/2");
+  proto::StandbyReport report;
+  const auto count_candidates = [&] {
+    return read_source(store_, job, report)
+        .map([](const Source& source) { return source.candidates.front().size(); })
+        .value_or(0);
+  };
+  store_.is_read_missing = [&](const std::string& key) { return key == get_manifest_key(3); };
+  EXPECT_FALSE(read_source(store_, job, report));
+  write_member({lineage_, 4}, 4, "");
+  EXPECT_EQ(count_candidates(), 1);
+
+  int read_count = 0;
+  store_.is_read_missing = [&](const std::string& key) {
+    return key == get_manifest_key(3) && ++read_count == 1;
+  };
+  EXPECT_EQ(count_candidates(), 2);
+
+  store_.is_unlisted = [&](const std::string& key) {
+    return key == format_object_key({{lineage_, 3}, repository::ObjectKind::kPack});
+  };
+  EXPECT_EQ(count_candidates(), 1);
+}
+
 TEST_F(AttemptTest, TransientChecksumErrorMarksNoBackup) {
   const std::string key = format_object_key({{lineage_, 3}, repository::ObjectKind::kPack});
   const std::string intact = store_.objects.at(key);
@@ -431,6 +466,33 @@ TEST_F(AttemptTest, VerificationMarksNoBackupWhosePackOrCommitIsOnlyUnlisted) {
       EXPECT_THAT(result.error(), HasSubstr("has omitted " + key));
       EXPECT_THAT(result.damaged_backup_ids(), IsEmpty());
     }
+  }
+}
+
+TEST_F(AttemptTest, PackThatIsUnlistedAndUnreadableIsDamaged) {
+  store_.unreadable_key = format_object_key({{lineage_, 3}, repository::ObjectKind::kPack});
+  store_.is_unlisted = [&](const std::string& key) { return key == store_.unreadable_key; };
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/3"));
+
+  write_member({lineage_, 4}, 4, "");
+  proto::StandbyJob job;
+  job.mutable_standby()->add_members()->set_backup_id(lineage_ + "/2");
+  proto::StandbyReport report;
+  const Result<Source> source = read_source(store_, job, report);
+  ASSERT_TRUE(source);
+  EXPECT_EQ(source->candidates.front().size(), 1);
+}
+
+TEST_F(AttemptTest, OutageDuringTheReadOfAnUnlistedPackMarksNoBackup) {
+  const std::string key = format_object_key({{lineage_, 3}, repository::ObjectKind::kPack});
+  store_.is_unlisted = [&](const std::string& listed_key) { return listed_key == key; };
+  for (int first_index = 0; first_index < 100; ++first_index) {
+    int operation_index = 0;
+    store_.hook = [&]() -> Result<> {
+      return operation_index++ < first_index ? Result<>()
+                                             : make_error(ErrorCode::kUnavailable, "an outage");
+    };
+    ASSERT_THAT(verify_volume().damaged_backup_ids(), IsEmpty()) << "first_index=" << first_index;
   }
 }
 
@@ -471,6 +533,69 @@ TEST_F(AttemptTest, StandbyThatCannotMarkDamageReportsTheRemedy) {
   ASSERT_FALSE(status);
   EXPECT_THAT(status.error().message, HasSubstr("the import has failed"));
   EXPECT_THAT(status.error().message, HasSubstr("on the cluster that wrote"));
+}
+
+class StandbyPollTest : public AttemptTest {
+ protected:
+  StandbyPollTest() {
+    proto::StandbyJob& job = *assignment_.mutable_job()->mutable_standby();
+    job.mutable_standby()->add_members()->set_backup_id(lineage_ + "/2");
+    job.add_volumes();
+  }
+
+  Error make_read_error(uint64_t job_number, const std::string& reply = "status=500") const {
+    const std::string key =
+        format_object_key({{lineage_, job_number}, repository::ObjectKind::kPack});
+    return {ErrorCode::kUnavailable, fmt::format("GET /site/{}?versionId=1: {}", key, reply)};
+  }
+  // The import of each poll fails with `error`. Returns true if a backup is marked afterwards.
+  bool run_polls(int poll_count, uint64_t interval_seconds, const Error& error,
+                 bool starts_outage = false) {
+    const auto fail_import = [&](ClusterAction) -> Result<> {
+      store_.unreadable_key = starts_outage ? "steadydisk-repository" : "";
+      return tl::unexpected(error);
+    };
+    for (int index = 0; index < poll_count; ++index) {
+      unix_seconds_ += interval_seconds;
+      Attempt attempt{assignment_, store_, progress_, fail_import, unix_seconds_, &history_};
+      EXPECT_EQ(run_job(attempt).error().message, error.message);
+      store_.unreadable_key.clear();
+    }
+    return !list_damaged_backups(store_, lineage_).value().empty();
+  }
+
+  PackFailureHistory history_;
+};
+
+TEST_F(StandbyPollTest, FourthConsecutiveFailureMarksTheBackupsOfThePack) {
+  const Error error = make_read_error(2, "status=503 code='SlowDownRead'");
+  EXPECT_FALSE(run_polls(3, 1000, error));
+  EXPECT_TRUE(run_polls(1, 1, error));
+  EXPECT_THAT(list_damaged_backups(store_, lineage_).value(), ElementsAre(2, 3));
+}
+
+TEST_F(StandbyPollTest, BurstOfFailuresMarksNoBackupBeforeTheMinimumSpan) {
+  EXPECT_FALSE(run_polls(60, 1, make_read_error(3)));
+  EXPECT_TRUE(run_polls(1, 1, make_read_error(3)));
+}
+
+TEST_F(StandbyPollTest, OutageNeitherCountsNorContinuesTheCount) {
+  EXPECT_FALSE(run_polls(3, 30, make_read_error(3)));
+  EXPECT_FALSE(run_polls(10, 30, make_read_error(3), /*starts_outage=*/true));
+  EXPECT_FALSE(run_polls(3, 30, make_read_error(3)));
+}
+
+TEST_F(StandbyPollTest, ThrottlingMarksNoBackup) {
+  for (const char* reply : {"status=429", "status=503 code='SlowDown'", "Operation too slow"}) {
+    EXPECT_FALSE(run_polls(10, 30, make_read_error(3, reply))) << reply;
+  }
+}
+
+TEST_F(StandbyPollTest, FailureOnAnotherPackOrInTheClusterRestartsTheCount) {
+  EXPECT_FALSE(run_polls(3, 30, make_read_error(3)));
+  EXPECT_FALSE(run_polls(3, 30, make_read_error(2)));
+  EXPECT_FALSE(run_polls(10, 30, {ErrorCode::kUnavailable, "no leader"}));
+  EXPECT_FALSE(run_polls(3, 30, make_read_error(2)));
 }
 
 TEST_F(AttemptTest, StandbyAbandonsAPartlyImportedCutThatIsMarked) {
@@ -841,6 +966,11 @@ TEST_F(AttemptTest, KeepCountRetainsAWholeCutBehindACommitWithoutItsReusedMember
               ElementsAre(1, 2, 3, 5));
   write_cut(7);
   EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3, 4, 5, 6));
+
+  // A whole cut whose other member is marked does not replace an intact one.
+  ASSERT_TRUE(delete_damage_marks(store_, peer, {{4, 5}}));
+  ASSERT_TRUE(mark_damaged_backups(store_, peer, {7}));
+  EXPECT_THAT(select_beyond_newest(), ElementsAre(1, 2, 3, 5));
 }
 
 TEST_F(AttemptTest, KeepCountRetainsTheLastWholeCutDespiteAMark) {

@@ -3,7 +3,9 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <optional>
 #include <set>
+#include <string_view>
 
 #include "repository/lineage.h"
 #include "worker/repository_access.h"
@@ -43,6 +45,26 @@ Result<> report_lineage(Attempt& attempt, const repository::Lineage& lineage,
   return result;
 }
 
+// MinIO also uses status 503 for an object that it cannot reconstruct, with the code SlowDownRead.
+bool is_throttling_error(const Error& error) {
+  const auto contains = [&](const char* text) { return absl::StrContains(error.message, text); };
+  return contains("status=429") || contains("Operation too slow") ||
+         (contains("status=503") && !contains("code='SlowDownRead'"));
+}
+
+// Returns the key of the pack whose read has failed with `error`. It is empty after other errors,
+// throttling or an outage.
+std::string find_unreadable_pack(repository::ObjectStore& store, const Error& error) {
+  constexpr std::string_view kPackSuffix = ".pack";
+  const size_t key_offset = error.message.rfind(repository::kLineagePrefix);
+  const size_t suffix_offset = error.message.find(kPackSuffix, key_offset);
+  if (error.code != ErrorCode::kUnavailable || suffix_offset == std::string::npos ||
+      repository::is_omission_error(error) || is_throttling_error(error) || !check_marker(store)) {
+    return "";
+  }
+  return error.message.substr(key_offset, suffix_offset + kPackSuffix.size() - key_offset);
+}
+
 }  // namespace
 
 bool is_pack_unreadable(const Attempt& attempt, const Error& error) {
@@ -61,6 +83,20 @@ void report_shared_damage(Attempt& attempt, const std::map<std::string, std::str
       attempt.add_warning(fmt::format("other backups of lineage={} may share the damage: {}", name,
                                       result.error().message));
     }
+  }
+}
+
+void record_standby_poll(Attempt& attempt, const Result<>& status) {
+  const proto::Job& job = attempt.get_job();
+  if (!job.has_standby() || attempt.pack_failures == nullptr) {
+    return;
+  }
+  const std::string key = status ? "" : find_unreadable_pack(attempt.store, status.error());
+  const std::optional<repository::ObjectName> name = repository::parse_object_key(key);
+  if (attempt.pack_failures->record_poll(job.standby().standby().name(), key,
+                                         attempt.start_unix_seconds) &&
+      name) {
+    report_shared_damage(attempt, {{name->job.lineage, key}});
   }
 }
 

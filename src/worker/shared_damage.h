@@ -17,4 +17,8 @@ bool is_pack_unreadable(const Attempt& attempt, const Error& error);
 // reads, which name the keys of the corrupt packs. Blocks.
 void report_shared_damage(Attempt& attempt, const std::map<std::string, std::string>& messages);
 
+// Reports the damage of a pack on which a standby's polls keep failing, as PackFailureHistory
+// defines. Ignores other jobs. Blocks.
+void record_standby_poll(Attempt& attempt, const Result<>& status);
+
 }  // namespace steadydisk::worker

@@ -16,7 +16,8 @@ namespace {
 constexpr std::chrono::seconds kMinBlockedDuration = 5s;
 
 proto::JobResult run_attempt(const WorkerOptions& options, const proto::JobAssignment& assignment,
-                             AttemptProgress& progress, AttemptThread& thread) {
+                             AttemptProgress& progress, AttemptThread& thread,
+                             PackFailureHistory& pack_failures) {
   const auto access_cluster = [&](ClusterAction action) {
     return thread.access_cluster(assignment.attempt_id(), [&](backup::Environment environment) {
       environment.on_progress = [&](auto&&...) { progress.timer.record_progress(); };
@@ -29,8 +30,12 @@ proto::JobResult run_attempt(const WorkerOptions& options, const proto::JobAssig
       open_store(assignment.repository(), options.credentials_directory)
           .and_then([&](const std::unique_ptr<repository::ObjectStore>& store) {
             TimedStore timed_store(*store, progress.timer);
-            Attempt attempt{assignment, timed_store, progress, access_cluster,
-                            static_cast<uint64_t>(absl::ToUnixSeconds(absl::Now()))};
+            Attempt attempt{assignment,
+                            timed_store,
+                            progress,
+                            access_cluster,
+                            static_cast<uint64_t>(absl::ToUnixSeconds(absl::Now())),
+                            &pack_failures};
             Result<> outcome = run_job(attempt);
             result = std::move(attempt.result);
             return outcome;
@@ -101,10 +106,9 @@ void Worker::start_attempt(const proto::JobAssignment& assignment) {
   entry.thread = std::move(idle_threads_.back());
   idle_threads_.pop_back();
   entry.thread->start_task([this, id, &entry, &thread = *entry.thread] {
-    loop_.post(
-        [this, id, result = run_attempt(options_, entry.assignment, entry.progress, thread)] {
-          finish_attempt(id, result);
-        });
+    loop_.post([this, id,
+                result = run_attempt(options_, entry.assignment, entry.progress, thread,
+                                     pack_failures_)] { finish_attempt(id, result); });
   });
 }
 

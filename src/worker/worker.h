@@ -45,6 +45,7 @@ class Worker {
 
   EventLoop& loop_;
   const WorkerOptions options_;
+  PackFailureHistory pack_failures_;  // It outlives the attempts' threads.
   std::map<uint64_t, Entry> attempts_;
   // The last one ran most recently, and so is the most likely to have connections.
   std::vector<std::unique_ptr<AttemptThread>> idle_threads_;
