@@ -265,6 +265,73 @@ TEST_P(CorruptPreviousVersionTest, OnlyTheBlocksOfTheWriteWaitForTheRetiredVoter
 
 INSTANTIATE_TEST_SUITE_P(IsIntact, CorruptPreviousVersionTest, testing::Bool());
 
+// Members 1 and 2 commit seeds 5 and 2 to block 0. The doubt of member 2 names seed 5, which is
+// corrupt there. Member 3 installs that doubt, but fills its gap from member 1, which has applied
+// the original and has freed seed 5. The parameter is whether that original is intact.
+class FreedPreviousVersionTest : public AtClusterVersion<4, DoubtTest>,
+                                 public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(AtClusterVersion::SetUp());
+    isolated_ids = {3};
+    ASSERT_TRUE(write_block(1, 0, 5));
+    world.run_for(2s);
+    ASSERT_TRUE(write_block(1, 0, 2));
+    isolated_ids = {2, 3};
+    world.run_for(2s);
+    get_member(1).lose_power();
+    get_member(2).lose_power();
+    corrupt_write(2, 5);
+    corrupt_write(2, 2);
+    if (!GetParam()) {
+      corrupt_write(1, 2);
+    }
+    isolated_ids.clear();
+    is_dropped = [](NodeId source, NodeId destination, const Message& message) {
+      return source == 3 && destination == 2 && is_any_of<FetchRequest, FillQuery>(message);
+    };
+    get_member(2).restart();
+    ASSERT_NO_FATAL_FAILURE(elect_survivor());
+    ASSERT_TRUE(has_previous_indexes(3));
+    get_member(1).restart();
+    ASSERT_TRUE(world.run_until([&] { return get_gaps(3).empty(); }, 60s));
+    deliver_all_messages();
+    world.run_for(20s);
+  }
+  bool has_previous_indexes(NodeId id) {
+    return get_member(id).get_stored().get_applied_state().head.has_previous_indexes();
+  }
+  uint64_t get_retained_bytes(NodeId id) {
+    return get_member(id).get_stored().get_retained_bytes();
+  }
+};
+
+TEST_P(FreedPreviousVersionTest, ReadsAgreeAndAnOverwriteReleasesTheVersion) {
+  for (NodeId id = 1; id <= 3; ++id) {
+    EXPECT_TRUE(GetParam() ? has_data(id, 0, 2) : get_reason(read_block(id, 0)) == Reason::kCorrupt)
+        << "member_id=" << id;
+  }
+  ASSERT_TRUE(write_block(2, 0, 4));
+  world.run_for(10s);
+  for (NodeId id = 1; id <= 3; ++id) {
+    EXPECT_TRUE(has_data(id, 0, 4)) << "member_id=" << id;
+    EXPECT_EQ(get_retained_bytes(id), 0) << "member_id=" << id;
+    EXPECT_EQ(get_status(id).repair.version_count, 0) << "member_id=" << id;
+  }
+}
+
+TEST_P(FreedPreviousVersionTest, MembersWithTheSameDoubtRetainTheSameVersions) {
+  ASSERT_EQ(has_previous_indexes(2), has_previous_indexes(3));
+  const auto compare_members = [&] { EXPECT_EQ(get_retained_bytes(2), get_retained_bytes(3)); };
+  if (GetParam()) {
+    compare_members();
+  } else {
+    run_expected_failure(compare_members);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(IsIntact, FreedPreviousVersionTest, testing::Bool());
+
 using UnfinalizedOverlappingDoubtTest = AtClusterVersion<2, OverlappingDoubtTest>;
 
 TEST_F(UnfinalizedOverlappingDoubtTest, GroupServesAndKeepsTheAcknowledgedWrite) {
