@@ -1,6 +1,6 @@
 # Only one voter retains the previous version of a lost write (open)
 
-**Found by** the simulator: seed 7003865 of the `release` preset, about 1 in 15,000 default seeds.
+**Found by** the simulator: seed 7003865 of the `release` preset. It and the variant below were the two such failures in 21,000 default seeds.
 
 **How it shows.** The replica checker reports that two voters differ. Both have the same doubt for the write at index 91, and count that version as lost.
 One also retains the previous version, with index 89, which is corrupt. The other does not have it.
@@ -11,6 +11,9 @@ It installs A's state with the doubt, but fills its gap from B. An intact write 
 
 **Effect.** No client sees the difference. The version has a successor and is in no snapshot, so only an undo could return it, and B never denies a write that it has applied.
 Every voter answers a read with `kCorrupt`. A keeps one slot for each block, and counts it as a second unrepaired version, until the write's version is overwritten and in no snapshot.
+
+**A variant.** In seed 7020645, both voters have a doubt that names index 49 for block 2. Only one also retains block 0 of that write, which was overwritten later and is in no snapshot.
+Retention goes by the index and its successor, and knows no blocks. So it probably depends on whether the voter ever held the direct successor. All readable versions are equal. No test has this variant.
 
 **Not fixed.** These designs were examined, and none was built:
 
