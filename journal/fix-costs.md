@@ -56,3 +56,16 @@ A fourth series compared e90c8187 with c22547fb. The first pair ran while the ma
 | Rebuild, MB/s per survivor | 25.9, 34.1, 39.6 | 31.5, 32.5, 35.2 |
 
 The new commit's idle and rebuild p99 are higher in each pair: by 7 to 22% in the two quiet ones.
+
+A fifth series compared e90c8187 with 45e4c974. Later commits change only the worker. Every run kept P5 and all data.
+
+| | e90c8187 | 45e4c974 |
+| --- | --- | --- |
+| Idle write p99, ms | 1.42, 1.37, 1.24 | 1.61, 1.28, 1.41 |
+| Storm / idle, write p99 | 1.03, 1.01, 1.15 | **1.29**, 1.01, 1.09 |
+| Rebuild / idle, write p99 | 1.25, 1.23, 1.33 | **1.65**, 1.12, 1.36 |
+| Rebuild write p99, ms | 1.78, 1.69, 1.65 | **2.66**, 1.43, 1.92 |
+| Late writes per million, storm | 4.4, 0, 0 | 5.6, 0, 1.1 |
+| Rebuild, MB/s per survivor | 32.5, 35.7, 35.3 | **28.3, 32.1, 30.8** |
+
+The rebuild is 10 to 13% slower in each pair, as in the first series with version 5. The latencies' ranges overlap.
