@@ -34,3 +34,14 @@ The group serves only once the write's index has committed, with an entry that 0
 | A substitute with the contents from before both doubtful writes | If that voter has only the first write, its denial of the second restores older data. |
 
 So every entry trades the wait for a loss. The seeds keep the voter down during their check of liveness, and fail for that reason. So do about 1 in 6,000 seeds of later commits, such as 430005082, 430008375 and 530005656. The silent member can also be the spare.
+
+Four more seeds have that wait, all at cluster version 2. Their messages show no fill of a gap at the member that withholds the substitute.
+
+| Seed | Silent member | Unreadable write | Previous contents of its blocks |
+| --- | --- | --- | --- |
+| 7006034 | The spare | Index 55, on a voter | Index 54, which is doubtful |
+| 7025190 | A voter | Index 129, on a voter | Index 125, which is corrupt there, and which the other survivor lacks |
+| 7034019 | A voter | Index 181, on the spare | Index 180, which is doubtful |
+| 22642 | A voter | Index 82, on the spare | Index 81, which is doubtful |
+
+`UnfinalizedOverlappingSpareDoubtTest` is the expected failure for the last two. `OverlappingSpareDoubtTest` shows that a finalized cluster serves after the same faults. In both, the silent voter's return restores the acknowledged write.

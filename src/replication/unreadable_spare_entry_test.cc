@@ -112,5 +112,41 @@ TEST_F(UnreadableSpareEntryTest, RunningVotersServeAfterTheSpareAndAVoterFail) {
   EXPECT_NE(elect_any_primary({2, 3}), 0);
 }
 
+// Only member 1, which stays down, and the spare store two writes to block 0. Both of the spare's
+// copies are corrupt, so the previous contents of the second write are doubtful.
+class OverlappingSpareDoubtTest : public UnreadableSpareEntryTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(UnreadableSpareEntryTest::SetUp());
+    get_member(2).get_disk().set_hanging(true);
+    get_member(3).get_disk().set_hanging(true);
+    ASSERT_TRUE(write_block(1, 0, 2));
+    ASSERT_TRUE(write_block(1, 0, 3));
+    lose_all_power();
+    corrupt_write(5, 2);
+    corrupt_write(5, 3);
+    restart_members({2, 3, 5}, 60s);
+  }
+  void expect_last_write_after_primary_restart() {
+    restart_members({1});
+    ASSERT_NE(elect_any_primary(), 0);
+    for (NodeId id = 1; id <= 3; ++id) {
+      EXPECT_TRUE(has_data(id, 0, 3)) << "member_id=" << id;
+    }
+  }
+};
+
+TEST_F(OverlappingSpareDoubtTest, GroupServesAndKeepsTheAcknowledgedWrite) {
+  EXPECT_NE(elect_any_primary({2, 3}), 0);
+  expect_last_write_after_primary_restart();
+}
+
+using UnfinalizedOverlappingSpareDoubtTest = AtClusterVersion<2, OverlappingSpareDoubtTest>;
+
+TEST_F(UnfinalizedOverlappingSpareDoubtTest, GroupServesAndKeepsTheAcknowledgedWrite) {
+  run_expected_failure([&] { EXPECT_NE(elect_any_primary({2, 3}), 0); });
+  expect_last_write_after_primary_restart();
+}
+
 }  // namespace
 }  // namespace steadydisk
