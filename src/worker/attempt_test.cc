@@ -469,6 +469,14 @@ TEST_F(AttemptTest, VerificationMarksNoBackupWhosePackOrCommitIsOnlyUnlisted) {
   }
 }
 
+TEST_F(AttemptTest, FourthVerificationReadsTheBackupsBesideAPackThatStaysUnlisted) {
+  const std::string key = format_object_key({{lineage_, 3}, repository::ObjectKind::kPack});
+  store_.is_unlisted = [&](const std::string& listed_key) { return listed_key == key; };
+  assignment_.set_failure_count(3);
+  const proto::JobResult result = verify_volume();
+  run_expected_failure([&] { EXPECT_GE(result.totals().backup_count(), 2); });
+}
+
 TEST_F(AttemptTest, PackThatIsUnlistedAndUnreadableIsDamaged) {
   store_.unreadable_key = format_object_key({{lineage_, 3}, repository::ObjectKind::kPack});
   store_.is_unlisted = [&](const std::string& key) { return key == store_.unreadable_key; };
@@ -589,6 +597,51 @@ TEST_F(StandbyPollTest, ThrottlingMarksNoBackup) {
   for (const char* reply : {"status=429", "status=503 code='SlowDown'", "Operation too slow"}) {
     EXPECT_FALSE(run_polls(10, 30, make_read_error(3, reply))) << reply;
   }
+}
+
+TEST_F(StandbyPollTest, ProxyErrorsMarkNoBackup) {
+  for (const char* reply : {"status=502", "status=504"}) {
+    EXPECT_FALSE(run_polls(10, 30, make_read_error(3, reply))) << reply;
+  }
+}
+
+TEST_F(StandbyPollTest, ServerErrorsThatEndAfterTwoMinutesLeaveNoMark) {
+  run_polls(5, 30, make_read_error(3));
+  ASSERT_EQ(verify_volume().error(), "");
+  run_expected_failure(
+      [&] { EXPECT_THAT(list_damaged_backups(store_, lineage_).value(), IsEmpty()); });
+}
+
+// MinIO omits an object with corrupt metadata from listings, and fails its reads with status 500.
+class CorruptMetadataTest : public AttemptTest {
+ protected:
+  void corrupt_metadata(const std::string& corrupt_key) {
+    store_.unreadable_key = corrupt_key;
+    store_.is_unlisted = [corrupt_key](const std::string& key) { return key == corrupt_key; };
+  }
+};
+
+TEST_F(CorruptMetadataTest, BackupIsIndexedBesideACorruptManifest) {
+  corrupt_metadata(get_manifest_key(2));
+  EXPECT_EQ(start_backup(4).error(), "");
+  EXPECT_THAT(read_backup_index(store_, lineage_).value(), ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(CorruptMetadataTest, FourthVerificationReportsACorruptGroupCommit) {
+  corrupt_metadata(repository::format_group_commit_key("1"));
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), IsEmpty());
+  assignment_.set_failure_count(3);
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/1"));
+}
+
+TEST_F(CorruptMetadataTest, FourthVerificationReadsTheBackupsBesideACorruptManifest) {
+  corrupt_metadata(get_manifest_key(2));
+  assignment_.set_failure_count(3);
+  const proto::JobResult result = verify_volume();
+  run_expected_failure([&] { EXPECT_EQ(result.totals().backup_count(), 2); });
+
+  store_.objects.erase(std::exchange(store_.unreadable_key, ""));
+  EXPECT_EQ(verify_volume().totals().backup_count(), 2);
 }
 
 TEST_F(StandbyPollTest, FailureOnAnotherPackOrInTheClusterRestartsTheCount) {

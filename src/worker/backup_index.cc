@@ -74,14 +74,23 @@ JobNumbers merge_numbers(const JobNumbers& left, const JobNumbers& right) {
   return {numbers.begin(), numbers.end()};
 }
 
-Result<JobNumbers> add_unlisted_backups(const Lineage& lineage, const Slots& slots) {
+// With `includes_unreadable`, an unlisted manifest whose read fails counts as a backup. That is
+// safe for the index, whose readers check each number again.
+Result<JobNumbers> add_unlisted_backups(const Lineage& lineage, const Slots& slots,
+                                        bool includes_unreadable) {
+  JobNumbers unlisted_numbers;
   // A pack also reveals a backup of release 0.3.0, which no slot has.
-  return lineage
-      .find_unlisted_backups(
-          merge_numbers(merge_numbers(slots[0], slots[1]), lineage.list_pack_job_numbers()))
-      .map([&](const JobNumbers& unlisted) {
-        return merge_numbers(lineage.get_listed_jobs().backup_numbers, unlisted);
-      });
+  for (const uint64_t number :
+       merge_numbers(merge_numbers(slots[0], slots[1]), lineage.list_pack_job_numbers())) {
+    const Result<JobNumbers> found = lineage.find_unlisted_backups({&number, 1});
+    if (!found && !(includes_unreadable && found.error().code == ErrorCode::kUnavailable)) {
+      return tl::unexpected(found.error());
+    }
+    if (!found || !found->empty()) {
+      unlisted_numbers.push_back(number);
+    }
+  }
+  return merge_numbers(lineage.get_listed_jobs().backup_numbers, unlisted_numbers);
 }
 
 // A bucket accepts the write even if it has refused the deletion.
@@ -106,7 +115,7 @@ Result<JobNumbers> read_backup_index(ObjectStore& store, const std::string& name
 
 Result<JobNumbers> list_existing_backups(const Lineage& lineage) {
   return read_slots(lineage.get_store(), lineage.get_name()).and_then([&](const Slots& slots) {
-    return add_unlisted_backups(lineage, slots);
+    return add_unlisted_backups(lineage, slots, /*includes_unreadable=*/false);
   });
 }
 
@@ -114,7 +123,7 @@ Result<> index_backup(ObjectStore& store, const repository::JobId& job) {
   const Result<Slots> slots = read_slots(store, job.lineage);
   Result<JobNumbers> numbers = slots.and_then([&](const Slots& stored) {
     return Lineage::load_for_new_job(store, job).and_then([&](const Lineage& lineage) {
-      return add_unlisted_backups(lineage, stored);
+      return add_unlisted_backups(lineage, stored, /*includes_unreadable=*/true);
     });
   });
   if (!numbers) {

@@ -45,10 +45,12 @@ Result<> report_lineage(Attempt& attempt, const repository::Lineage& lineage,
   return result;
 }
 
-// MinIO also uses status 503 for an object that it cannot reconstruct, with the code SlowDownRead.
-bool is_throttling_error(const Error& error) {
+// True for throttling and a proxy's errors, which say nothing about an object. MinIO also uses
+// status 503 for an object that it cannot reconstruct, with the code SlowDownRead.
+bool is_overload_error(const Error& error) {
   const auto contains = [&](const char* text) { return absl::StrContains(error.message, text); };
-  return contains("status=429") || contains("Operation too slow") ||
+  return contains("status=429") || contains("status=502") || contains("status=504") ||
+         contains("Operation too slow") ||
          (contains("status=503") && !contains("code='SlowDownRead'"));
 }
 
@@ -59,7 +61,7 @@ std::string find_unreadable_pack(repository::ObjectStore& store, const Error& er
   const size_t key_offset = error.message.rfind(repository::kLineagePrefix);
   const size_t suffix_offset = error.message.find(kPackSuffix, key_offset);
   if (error.code != ErrorCode::kUnavailable || suffix_offset == std::string::npos ||
-      repository::is_omission_error(error) || is_throttling_error(error) || !check_marker(store)) {
+      repository::is_omission_error(error) || is_overload_error(error) || !check_marker(store)) {
     return "";
   }
   return error.message.substr(key_offset, suffix_offset + kPackSuffix.size() - key_offset);

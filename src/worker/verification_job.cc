@@ -111,6 +111,18 @@ Result<> confirm_commit_absent(repository::ObjectStore& store,
   });
 }
 
+// True if the commit of `header` is still unreadable in the fourth attempt, while the repository
+// answers.
+bool is_commit_unreadable(const Attempt& attempt, const repository::BackupHeader& header) {
+  if (!attempt.suspects_unreadable_object()) {
+    return false;
+  }
+  const Result<bool> exists = repository::has_object(
+      attempt.store, repository::format_group_commit_key(header.group_commit_id));
+  return !exists && exists.error().code == ErrorCode::kUnavailable &&
+         check_marker(attempt.store).has_value();
+}
+
 void add_backup_once(const repository::BackupHeader& header,
                      std::vector<repository::BackupHeader>& backups) {
   if (std::ranges::count(backups, header.id, &repository::BackupHeader::id) == 0) {
@@ -186,6 +198,10 @@ Result<> run_verification(Attempt& attempt) {
         is_uncommitted(backup) && !succeeded_ids.contains(repository::format_job_id(backup.id));
     const repository::BackupHeader header = backup.header.value_or(repository::BackupHeader());
     if (may_be_unfinished && has_usable_copy(header, *all_backups)) {
+      continue;
+    }
+    if (is_uncommitted(backup) && is_commit_unreadable(attempt, header)) {
+      record_damage(backup.id, backup.error);
       continue;
     }
     const Result<bool> is_damaged =
