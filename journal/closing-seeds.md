@@ -1,4 +1,6 @@
-# New simulator seeds before release 0.3.0
+# New simulator seeds before a release
+
+## Before release 0.3.0
 
 Seeds from 41000000 were new. Four of the first 25,000 failed at b27e0c05, and none of them lost data or returned a wrong byte.
 
@@ -20,3 +22,15 @@ Nine of the next 26,000, from 42000000, failed at cb180deb. Again none lost data
 Of the first 13,000 seeds from 43000000, at 464b285e, three failed. 43011781 resembles 41021875. In 43012632, one of six nodes filled its metadata within a second of its
 device's hang, which was not traced. In 43009208, with the data ports of two of three nodes blocked and the third down, `status` was
 `unavailable`, but counted no group as having one copy. The cause was not traced.
+
+## Before release 0.4.0
+
+Six of 38,000 seeds from 7000000 failed at 45e4c974. Of 5,000 each with `catalog_restores` from 8000000 and `encryption` from 8100000, one failed a few commits later.
+None showed lost data or a wrong byte, but a failing run stops before its final check of the data.
+
+| Seeds | Checker | Cause | Outcome |
+| --- | --- | --- | --- |
+| 7006034, 7025190, 7034019 | Progress | At cluster version 2, a write and its predecessor are corrupt while a member is silent. | The [known issue](bug-unknown-previous-version.md) of `UnfinalizedOverlappingDoubtTest`. |
+| 7003865, 7020645 | Replicas | One voter keeps a version that no read can return. | A [known issue](bug-freed-previous-version.md). |
+| 7015414 | Status | The checker missed a disk's resume of 2 ms, by the log. | [Not fixed](bug-tracker-misses-short-resume.md). |
+| 8004567 | Availability | A second restore kept an abandoned group. | [Fixed](bug-restore-misses-late-replacement.md). |
