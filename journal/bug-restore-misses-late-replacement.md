@@ -1,6 +1,6 @@
-# A restore kept an abandoned group after its replacement's nodes returned
+# A restore keeps an abandoned group after its replacement's nodes return
 
-**Found by** the simulator, with seed 8004567 and `--feature catalog_restores`. The seed fails in the same way without `abandoned_voters`.
+**Found by** the simulator, with seed 8004567 and `--feature catalog_restores`. Open. The seed fails in the same way without `abandoned_voters`.
 
 **How it showed.** A backup from during a volume's creation was restored, and the leader replaced a group. The volume was attached. A later backup
 with the original group was then restored, and the first merge had the gateway's inventory, but none from the replacement's voters. After they had
@@ -13,7 +13,8 @@ unknown replicas. Another restore of the same backup with every node up adopts t
 the leader assigns the recorded group to the gateway. In the second merge the replacement's grant is no longer above the record's, and `select_groups` prefers the
 gateway's placement to the members that have served. An experiment supports this: with the gateway down during the second merge, the volume with one group stays in the catalog.
 
-**Fix.** `select_groups` ignores a gateway's placement that only repeats the recorded group, if no member of that group answers, at most one node is silent, and two
-members of a group that has served do answer. That is what it already chose without the gateway.
+**Failed attempt.** Commit 3229da92 let `select_groups` prefer a quorum that has served to a gateway's placement of which no member answers. Both tests and the seed passed.
+An independent reader (a model) then showed that it can select a [stale group](bug-restore-selects-stale-group.md), serve its data and delete the last current copy. It was reverted,
+since a repeated restore remedies this bug, and nothing remedies that one.
 
-**Tests.** `RestoreLateReplacementTest` has a case for each effect, and both failed before the fix. See also [the earlier bug](bug-second-restore-selects-empty-group.md).
+**Tests.** `RestoreLateReplacementTest` has an expected failure for each effect. See also [the earlier bug](bug-second-restore-selects-empty-group.md).

@@ -33,4 +33,4 @@ None showed lost data or a wrong byte, but a failing run stops before its final 
 | 7006034, 7025190, 7034019 | Progress | At cluster version 2, a write and its predecessor are corrupt while a member is silent. | The [known issue](bug-unknown-previous-version.md) of `UnfinalizedOverlappingDoubtTest`. |
 | 7003865, 7020645 | Replicas | One voter keeps a version that no read can return. | A [known issue](bug-freed-previous-version.md). |
 | 7015414 | Status | The checker missed a disk's resume of 2 ms, by the log. | [Not fixed](bug-tracker-misses-short-resume.md). |
-| 8004567 | Availability | A second restore kept an abandoned group. | [Fixed](bug-restore-misses-late-replacement.md). |
+| 8004567 | Availability | A second restore kept an abandoned group. | A [known issue](bug-restore-misses-late-replacement.md). |

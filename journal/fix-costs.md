@@ -57,7 +57,7 @@ A fourth series compared e90c8187 with c22547fb. The first pair ran while the ma
 
 The new commit's idle and rebuild p99 are higher in each pair: by 7 to 22% in the two quiet ones.
 
-A fifth series compared e90c8187 with 45e4c974. Later commits change only the backup code and the catalog restore. Every run kept P5 and all data.
+A fifth series compared e90c8187 with 45e4c974. Later commits change only the backup code. Every run kept P5 and all data.
 
 | | e90c8187 | 45e4c974 |
 | --- | --- | --- |

@@ -85,12 +85,6 @@ void select_groups(const VolumeRecords& records, int silent_node_count, VolumeEv
           member_counts[other.group_id()] < 2) {
         return recorded_id;
       }
-      // The recorded group has no quorum, and a gateway that names it may only repeat this catalog.
-      if (const proto::GroupPlacement* placement = evidence.find_placement(index);
-          placement != nullptr && placement->group_id() == recorded_id && has_served(other) &&
-          member_counts[recorded_id] == 0) {
-        return other.group_id();
-      }
     }
     const proto::GroupPlacement* placement = evidence.find_placement(index);
     return placement != nullptr ? placement->group_id() : highest_ranked.at(index)->group_id();
