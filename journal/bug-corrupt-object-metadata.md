@@ -17,4 +17,8 @@ A verification counts a commit as damaged if it is still unreadable in the fourt
 **Open.** Verifications, prunes and listings still retry beside such a manifest. Counting it as absent would let a prune delete the packs of an intact backup
 during a partial outage, so they would need a third state, "unreadable", which was not built. A readable pack or commit that stays unlisted stalls verifications too, since it is no longer taken for damage.
 
+The rule for commits has a regression, which another independent tester (a model) found: it also applies to a commit that was never written, and to throttled reads.
+`verify` then marks an unfinished backup, which costs one full backup. The rule stays, since the stalled verification was worse. Requiring the commit's confirmation was not tried.
+Its expected failure is `AttemptTest.FailingReadsOfAnUnwrittenCommitMarkNoBackup`.
+
 **Tests.** `CorruptMetadataTest`. Two of its cases failed before the fix, and the third is an expected failure, as is `AttemptTest.FourthVerificationReadsTheBackupsBesideAPackThatStaysUnlisted`.

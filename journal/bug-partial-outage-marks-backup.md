@@ -9,6 +9,8 @@ and the half-full standby had no space for it.
 
 **Fix.** Statuses 502 and 504 come from a proxy, and say nothing about an object. Like throttling, they restart the count of failed polls.
 
+**Cost.** A proxy that lastingly answers 504 for one pack now stops the standby, which reports that error, until it is repaired or a backup is full.
+
 **Open.** Status 500 for over a minute still leaves a mark. Until it ends, it cannot be told from a corrupt pack, and ignoring it would let the source's keep count remove
 the last intact backup. A later successful read could clear the mark, but marks are in both the repository and the source's catalog. That was not attempted.
 

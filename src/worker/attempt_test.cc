@@ -634,6 +634,15 @@ TEST_F(CorruptMetadataTest, FourthVerificationReportsACorruptGroupCommit) {
   EXPECT_THAT(verify_volume().damaged_backup_ids(), ElementsAre(lineage_ + "/1"));
 }
 
+TEST_F(AttemptTest, FailingReadsOfAnUnwrittenCommitMarkNoBackup) {
+  write_member({lineage_, 4}, 4, "4");
+  assignment_.set_failure_count(3);
+  ASSERT_EQ(verify_volume().error(), "");
+  store_.unreadable_key = repository::format_group_commit_key("4");
+  const proto::JobResult result = verify_volume();
+  run_expected_failure([&] { EXPECT_THAT(result.damaged_backup_ids(), IsEmpty()); });
+}
+
 TEST_F(CorruptMetadataTest, FourthVerificationReadsTheBackupsBesideACorruptManifest) {
   corrupt_metadata(get_manifest_key(2));
   assignment_.set_failure_count(3);
