@@ -44,4 +44,4 @@ Four more seeds have that wait, all at cluster version 2. Their messages show no
 | 7034019 | A voter | Index 181, on the spare | Index 180, which is doubtful |
 | 22642 | A voter | Index 82, on the spare | Index 81, which is doubtful |
 
-`UnfinalizedOverlappingSpareDoubtTest` is the expected failure for the last two. `OverlappingSpareDoubtTest` shows that a finalized cluster serves after the same faults. In both, the silent voter's return restores the acknowledged write.
+`UnfinalizedOverlappingSpareDoubtTest` is the expected failure for the last two. `FinalizedOverlappingSpareDoubtTest` shows that a finalized cluster serves after the same faults. In both, the silent voter's return restores the acknowledged write.

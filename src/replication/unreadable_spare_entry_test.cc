@@ -136,7 +136,9 @@ class OverlappingSpareDoubtTest : public UnreadableSpareEntryTest {
   }
 };
 
-TEST_F(OverlappingSpareDoubtTest, GroupServesAndKeepsTheAcknowledgedWrite) {
+using FinalizedOverlappingSpareDoubtTest = AtClusterVersion<5, OverlappingSpareDoubtTest>;
+
+TEST_F(FinalizedOverlappingSpareDoubtTest, GroupServesAndKeepsTheAcknowledgedWrite) {
   EXPECT_NE(elect_any_primary({2, 3}), 0);
   expect_last_write_after_primary_restart();
 }
