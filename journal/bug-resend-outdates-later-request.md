@@ -11,3 +11,5 @@
 **Test.** `test_resent_abort_does_not_make_a_later_fence_fail`.
 
 **Cost.** None.
+
+**Open.** After the fix, the tester's script showed the same error in one of about 100 attempts, while the machine was overloaded and etcd stalled. The cause was not traced, and no test reproduces it.
