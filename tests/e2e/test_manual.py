@@ -48,7 +48,7 @@ def test_each_test_of_a_known_issue_exists():
     defined_names = {*re.findall(r"^ *def (test_\w+)", sources, re.M)}
     for suite, name in re.findall(r"^TEST\w*\((\w+),\s+(\w+)\)", sources, re.M):
         defined_names |= {suite, f"{suite}.{name}"}
-    names = re.findall(r"`(test_\w+|\w+Test(?:\.\w+)?)`", (REPOSITORY / "README.md").read_text())
+    names = re.findall(r"`(test_\w+|\w+Test(?:\.\w+)?)`", (MANUAL / "known-issues.md").read_text())
     assert names
     assert set(names) - defined_names == set()
 

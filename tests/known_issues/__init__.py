@@ -1,1 +1,1 @@
-"""Tests of the known issues in README.md."""
+"""Tests of the known issues in docs/known-issues.md."""
