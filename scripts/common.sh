@@ -4,6 +4,9 @@
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
 
+# Results that outlive a checkout: of clang-tidy and Spin, the previous release, and test servers.
+export STEADYDISK_CACHE_DIRECTORY=${STEADYDISK_CACHE_DIRECTORY:-${XDG_CACHE_HOME:-$HOME/.cache}/steadydisk}
+
 run_as_root() {
   if ((EUID == 0)); then
     "$@"
