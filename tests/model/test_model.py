@@ -1,5 +1,6 @@
 """Verifies the Spin models in model/, and that each of their safety rules is necessary."""
 
+import hashlib
 import pathlib
 import re
 import subprocess
@@ -244,41 +245,49 @@ PROPERTY_VIOLATION = re.compile(
     r"|writers_do_not_interleave|fenced_writer_is_silent|successor_is_not_fenced|one_writer"
     r"|writes_are_atomic|sole_copy_is_undone)\b"
 )
+# pan reports zero errors also when it reaches its memory or depth limit.
+INCOMPLETE_SEARCH = re.compile("Search not completed|depth too small|MEMLIM|out of memory")
 
 
-def run_search(configuration, output_directory, optimization="-O1"):
-    """Builds the verifier for `configuration` in `output_directory`, and returns its report."""
+def run_search(configuration: str, output_directory: pathlib.Path, cache: pytest.Cache,
+               optimization: str = "-O1") -> str:
+    """Builds the verifier for `configuration` in `output_directory`, and returns its report.
+
+    A search is deterministic, so its report is cached by the verifier's source and commands.
+    """
     model_name, *definitions = configuration.split()
     for path in MODEL_DIRECTORY.glob("*.pml"):
         (output_directory / path.name).symlink_to(path)
-    for command in (
-        ["spin", *(f"-D{definition}" for definition in definitions), "-a", model_name],
-        ["gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2048",
-         "-o", "pan", "pan.c"],
-    ):
-        subprocess.run(command, cwd=output_directory, check=True)
-    report = subprocess.run(
-        ["./pan", "-n", "-m1000000"], cwd=output_directory, check=True, stdout=subprocess.PIPE,
-        text=True
-    ).stdout
+    subprocess.run(["spin", *(f"-D{definition}" for definition in definitions), "-a", model_name],
+                   cwd=output_directory, check=True)
+    compile_command = ["gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2048",
+                       "-o", "pan", "pan.c"]
+    search_command = ["./pan", "-n", "-m1000000"]
+    inputs = [compile_command, search_command,
+              *(path.read_bytes() for path in sorted(output_directory.glob("pan.*")))]
+    cache_key = f"steadydisk/spin/{hashlib.sha256(repr(inputs).encode()).hexdigest()}"
+    if (report := cache.get(cache_key, None)) is None:
+        subprocess.run(compile_command, cwd=output_directory, check=True)
+        report = subprocess.check_output(search_command, cwd=output_directory, text=True)
+        if not INCOMPLETE_SEARCH.search(report) or PROPERTY_VIOLATION.search(report):
+            cache.set(cache_key, report)
     print(report)
     return report
 
 
 @pytest.mark.parametrize("name", CONFIGURATIONS)
-def test_exhaustive_search_finds_no_violation(name, tmp_path):
-    report = run_search(CONFIGURATIONS[name], tmp_path)
+def test_exhaustive_search_finds_no_violation(name, tmp_path, cache):
+    report = run_search(CONFIGURATIONS[name], tmp_path, cache)
     assert "Full statespace search" in report
     assert "errors: 0\n" in report
-    # pan reports zero errors also when it reaches its memory or depth limit.
-    assert not re.search("Search not completed|depth too small|MEMLIM|out of memory", report)
+    assert not INCOMPLETE_SEARCH.search(report)
 
 
 @pytest.mark.parametrize("rule", RULE_CONFIGURATIONS)
-def test_removed_rule_has_counterexample(rule, tmp_path):
+def test_removed_rule_has_counterexample(rule, tmp_path, cache):
     configuration = COUNTEREXAMPLE_CONFIGURATIONS[RULE_CONFIGURATIONS[rule]]
     # Most of these searches end sooner than an optimizing compiler would.
-    report = run_search(f"{configuration} REMOVED_RULE={rule}", tmp_path, optimization="-O0")
+    report = run_search(f"{configuration} REMOVED_RULE={rule}", tmp_path, cache, optimization="-O0")
     assert PROPERTY_VIOLATION.search(report)
 
 
