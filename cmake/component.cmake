@@ -20,6 +20,7 @@ function(add_component name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE steadydisk_${name} ${component_TEST_DEPENDS}
                                                GTest::gmock GTest::gtest_main)
+    target_link_options(${name}_test PRIVATE -Wl,--compress-debug-sections=zlib)
     use_precompiled_header(${name}_test)
     if(component_TEST_SHARD_COUNT)
       math(EXPR last_index "${component_TEST_SHARD_COUNT} - 1")

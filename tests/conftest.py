@@ -11,8 +11,13 @@ import pytest
 pytest.register_assert_rewrite("support")
 
 from support.cluster import Cluster, run_steadydisk  # noqa: E402
+from support.longest_first import LongestFirstOrder  # noqa: E402
 from support.process_cluster import ProcessCluster  # noqa: E402
 from support.s3 import enter_network_namespace  # noqa: E402
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.pluginmanager.register(LongestFirstOrder(config))
 
 
 @pytest.hookimpl(hookwrapper=True)
