@@ -32,10 +32,13 @@ DaemonProcess::DaemonProcess(std::unique_ptr<UringEventLoop> loop, const DaemonS
     : network_profile_(network_profile),
       network_fault_(network_fault),
       loop_(std::move(loop)),
-      runtime_(*loop_, security.credential, security.client_roles,
-               has_network_fault() || network_profile != NetworkProfile()
-                   ? std::optional(network_profile)
-                   : std::nullopt) {}
+      runtime_(*loop_, security.credential, security.client_roles, find_initial_profile()) {}
+
+std::optional<NetworkProfile> DaemonProcess::find_initial_profile() const {
+  return has_network_fault() || network_profile_ != NetworkProfile()
+             ? std::optional(network_profile_)
+             : std::nullopt;
+}
 
 Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig& config,
                                                              const DaemonSecurity& security) {
@@ -63,13 +66,24 @@ Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig&
       });
 }
 
+Result<SecureThread*> DaemonProcess::start_thread(std::string name,
+                                                  const DaemonSecurity& security) {
+  return SecureThread::start_thread({std::move(name), loop_->get_options(), security.credential,
+                                     security.client_roles, find_initial_profile()})
+      .map([this](std::unique_ptr<SecureThread> thread) {
+        thread->run_and_wait([&] { thread->get_loop().get_stall_detector().enable_warnings(); });
+        return threads_.emplace_back(std::move(thread)).get();
+      });
+}
+
 Result<> DaemonProcess::start_network_threads(size_t thread_count, const DaemonSecurity& security) {
   if (thread_count == 0 || network_profile_ != NetworkProfile()) {
     return {};
   }
   std::vector<NetworkThread> network_threads;
-  while (threads_.size() < thread_count + 1) {
-    auto thread = SecureThread::start_thread(loop_->get_options(), security.credential);
+  while (network_threads.size() < thread_count + 1) {
+    auto thread = SecureThread::start_thread(
+        {.loop = loop_->get_options(), .credential = security.credential});
     if (!thread) {
       return tl::unexpected(thread.error());
     }
@@ -90,7 +104,11 @@ Runtime DaemonProcess::get_runtime() {
 }
 
 void DaemonProcess::set_network_fault_active(bool is_active) {
-  runtime_.set_network_profile(is_active ? network_fault_ : network_profile_);
+  const NetworkProfile& profile = is_active ? network_fault_ : network_profile_;
+  runtime_.set_network_profile(profile);
+  for (const std::unique_ptr<SecureThread>& thread : threads_) {
+    thread->set_network_profile(profile);
+  }
 }
 
 Callback<const Error&> DaemonProcess::make_fatal_error_handler() {

@@ -33,6 +33,9 @@ class DaemonProcess {
                                                        const DaemonSecurity& security);
 
   UringEventLoop& get_loop() { return *loop_; }
+  // The thread has the process's settings, and lasts as long as this object. It models a link of
+  // its own if there is a network profile.
+  Result<SecureThread*> start_thread(std::string name, const DaemonSecurity& security);
   // Later results of get_runtime() have a ThreadedNetwork, unless `thread_count` is zero or there
   // is a network profile, which models one link. One more thread sends the replies of Unix sockets.
   Result<> start_network_threads(size_t thread_count, const DaemonSecurity& security);
@@ -52,6 +55,9 @@ class DaemonProcess {
  private:
   DaemonProcess(std::unique_ptr<UringEventLoop> loop, const DaemonSecurity& security,
                 const NetworkProfile& network_profile, const NetworkProfile& network_fault);
+
+  // Empty unless the connections need a ProfiledNetwork.
+  std::optional<NetworkProfile> find_initial_profile() const;
 
   NetworkProfile network_profile_;
   NetworkProfile network_fault_;

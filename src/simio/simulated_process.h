@@ -12,7 +12,7 @@
 
 namespace steadydisk {
 
-// One single-threaded process on its own host: an event loop, a network stack and a generator.
+// One process on its own host, and its main thread: an event loop, a network stack and a generator.
 // To simulate a crash, call crash(), destroy the process's components, call restart() and
 // construct them again. The process must outlive its components.
 class SimulatedProcess final : public EventLoop, public Network {
@@ -28,14 +28,20 @@ class SimulatedProcess final : public EventLoop, public Network {
   SimulatedProcess(SimulatedWorld& world, std::string name);
   ~SimulatedProcess() override;
 
+  // Returns the loop of another thread, which must not outlive this object. It follows this one's
+  // identity, clocks, pauses, crashes and restarts. Prefer class SimulatedLoopThread.
+  std::unique_ptr<SimulatedProcess> create_thread();
+  // No timer, socket or other callback of this thread runs for `duration`. The others continue.
+  void stall_thread(Duration duration);
+
   Runtime& get_runtime() { return runtime_; }
   SimulatedWorld& get_world() { return world_; }
   const std::string& get_name() const { return name_; }
   // What its peers see as the identity of its later connections, as if it had a certificate.
   void set_identity(PeerIdentity identity) { identity_ = std::move(identity); }
-  const std::optional<PeerIdentity>& get_identity() const { return identity_; }
-  // Whether the event now running is an iteration of this loop.
-  bool is_executing() const { return is_executing_; }
+  const std::optional<PeerIdentity>& get_identity() const { return main_thread_.identity_; }
+  // Whether the event now running is an iteration of this loop, or of one of its other threads.
+  bool is_executing() const;
 
   // Like SIGSTOP and SIGCONT: the clock advances and I/O completes, but no callback runs.
   void set_paused(bool is_paused);
@@ -60,7 +66,9 @@ class SimulatedProcess final : public EventLoop, public Network {
   // Ends at the next crash.
   const Lifetime& get_lifetime() const { return lifetime_; }
 
-  Instant get_time() const override { return Instant(world_.get_elapsed_time() + clock_offset_); }
+  Instant get_time() const override {
+    return Instant(world_.get_elapsed_time() + main_thread_.clock_offset_);
+  }
   std::chrono::system_clock::time_point get_wall_time() const override;
   TimerId start_timer(Instant deadline, Callback<> callback) override;
   void cancel_timer(TimerId id) override;
@@ -72,6 +80,10 @@ class SimulatedProcess final : public EventLoop, public Network {
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
 
  private:
+  SimulatedProcess(SimulatedProcess& main_thread, uint64_t seed);
+
+  void check_calling_thread() const;
+  bool is_suspended() const;
   void enqueue_callback(std::vector<Callback<>>& queue, Callback<> callback);
   void schedule_iteration(Duration min_timer_delay = 0ns);
   bool has_queued_callbacks() const;
@@ -81,6 +93,8 @@ class SimulatedProcess final : public EventLoop, public Network {
 
   SimulatedWorld& world_;
   std::string name_;
+  SimulatedProcess& main_thread_ = *this;
+  std::vector<SimulatedProcess*> other_threads_;  // Empty except in the main thread.
   std::optional<PeerIdentity> identity_;
   RandomSource random_;
   VersionState versions_;  // A restart keeps only its supported version.
@@ -90,6 +104,7 @@ class SimulatedProcess final : public EventLoop, public Network {
   Duration max_wake_delay_{0};
   // When the oldest queued callback arrived. The stall detector counts the wait as busy time.
   Instant oldest_callback_time_ = Instant::max();
+  Duration stall_end_time_{0};  // On the world's clock.
   bool is_paused_ = false;
   bool is_crashed_ = false;
   bool is_executing_ = false;

@@ -2,27 +2,43 @@
 
 #include <thread>
 
+#include "io/loop_thread.h"
 #include "io/threaded_network.h"
 #include "tls/secure_runtime.h"
 
 namespace steadydisk {
 
 // A thread that runs its own event loop and SecureRuntime.
-class SecureThread {
+class SecureThread final : public LoopThread {
  public:
-  // `credential` may be null. Blocks until the loop exists.
-  static Result<std::unique_ptr<SecureThread>> start_thread(
-      EventLoopOptions options, const tls::Credential::Pointer& credential);
-  // Waits for the callbacks that have been posted.
-  ~SecureThread();
+  struct Options {
+    std::string name = "network";  // At most 15 bytes.
+    EventLoopOptions loop{};
+    // The arguments of SecureRuntime.
+    tls::Credential::Pointer credential{};
+    std::vector<PeerRole> client_roles{};
+    std::optional<NetworkProfile> network_profile{};
+  };
 
-  NetworkThread get_network_thread() const { return {*loop_, *network_}; }
+  // Blocks until the loop exists.
+  static Result<std::unique_ptr<SecureThread>> start_thread(Options options);
+  // Waits for the callbacks that have been posted.
+  ~SecureThread() override;
+
+  // Other threads may use only post() of the result.
+  UringEventLoop& get_loop() const { return *loop_; }
+  NetworkThread get_network_thread() const { return {*loop_, runtime_->get_runtime().network}; }
+  // It takes effect later. The options must have had a profile.
+  void set_network_profile(const NetworkProfile& profile);
+
+  Runtime get_runtime() override { return runtime_->get_runtime(); }
+  void run_and_wait(absl::FunctionRef<void()> function) override;
 
  private:
   SecureThread() = default;
 
   UringEventLoop* loop_ = nullptr;
-  Network* network_ = nullptr;
+  SecureRuntime* runtime_ = nullptr;
   std::thread thread_;
 };
 

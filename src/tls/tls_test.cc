@@ -129,8 +129,8 @@ class TlsTest : public testing::Test {
 
 TEST_F(TlsTest, NetworkThreadsCarryBothDirectionsInOrderAndReportCloses) {
   const Credential::Pointer credential = issue_and_load(PeerRole::kGateway, "client");
-  const auto first_thread = SecureThread::start_thread({}, credential).value();
-  const auto second_thread = SecureThread::start_thread({}, credential).value();
+  const auto first_thread = SecureThread::start_thread({.credential = credential}).value();
+  const auto second_thread = SecureThread::start_thread({.credential = credential}).value();
   ThreadedNetwork network(
       *loop, {first_thread->get_network_thread(), second_thread->get_network_thread()});
   std::list<Endpoint> endpoints;

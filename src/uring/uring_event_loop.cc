@@ -7,6 +7,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "io/owner_thread.h"
 #include "posix/descriptor.h"
 #include "uring/ring.h"
 
@@ -132,10 +133,12 @@ void UringEventLoop::read_wake_descriptor() {
 }
 
 EventLoop::TimerId UringEventLoop::start_timer(Instant deadline, Callback<> callback) {
+  check_owner_thread(*this);
   return timers_.start_timer(deadline, std::move(callback));
 }
 
 void UringEventLoop::run() {
+  const RunningLoopScope scope(*this);
   get_stall_detector().start_detection(get_time());
   do {
     const Instant wake_time = wait_for_events();
@@ -183,7 +186,8 @@ Instant UringEventLoop::wait_for_events() {
   const Instant poll_end_time = get_time();
   const bool has_events = ring_->has_pending_events();
   if (!ring_->has_completions()) {
-    ring_->submit_and_wait(deadline - poll_end_time);
+    // Pending task work can end without a completion. A sleep after it would count as busy time.
+    ring_->submit_and_wait(has_events ? 0s : deadline - poll_end_time);
   }
   const Instant end_time = get_time();
   poll_policy_.record_wait(end_time - now);

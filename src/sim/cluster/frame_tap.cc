@@ -162,16 +162,37 @@ class FrameTap::TappedConnection final : public Connection {
   Lifetime lifetime_;
 };
 
+class FrameTap::TappedNetwork final : public Network {
+ public:
+  TappedNetwork(FrameTap& tap, Network& network) : tap_(tap), network_(network) {}
+
+  std::unique_ptr<Connection> connect(const std::string& address) override {
+    return std::make_unique<TappedConnection>(tap_, network_.connect(address));
+  }
+  Result<std::unique_ptr<Listener>> listen(
+      const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override {
+    return network_.listen(address, [&tap = tap_, on_accept = std::move(on_accept)](
+                                        std::unique_ptr<Connection> connection) mutable {
+      on_accept(std::make_unique<TappedConnection>(tap, std::move(connection)));
+    });
+  }
+
+ private:
+  FrameTap& tap_;
+  Network& network_;
+};
+
 std::unique_ptr<Connection> FrameTap::connect(const std::string& address) {
-  return std::make_unique<TappedConnection>(*this, network_.connect(address));
+  return TappedNetwork(*this, network_).connect(address);
 }
 
 Result<std::unique_ptr<Listener>> FrameTap::listen(
     const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) {
-  return network_.listen(address, [this, on_accept = std::move(on_accept)](
-                                      std::unique_ptr<Connection> connection) mutable {
-    on_accept(std::make_unique<TappedConnection>(*this, std::move(connection)));
-  });
+  return TappedNetwork(*this, network_).listen(address, std::move(on_accept));
+}
+
+std::unique_ptr<Network> FrameTap::wrap_network(Network& network) {
+  return std::make_unique<TappedNetwork>(*this, network);
 }
 
 }  // namespace steadydisk::sim

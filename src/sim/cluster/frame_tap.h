@@ -44,9 +44,12 @@ class FrameTap final : public Network {
   std::unique_ptr<Connection> connect(const std::string& address) override;
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
+  // Returns another thread's `network`, with this tap's observers and settings.
+  std::unique_ptr<Network> wrap_network(Network& network);
 
  private:
   class TappedConnection;
+  class TappedNetwork;
 
   Network& network_;
   Random& random_;

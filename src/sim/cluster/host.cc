@@ -21,6 +21,11 @@ size_t parse_node_index(const std::string& name) {
 
 }  // namespace
 
+Runtime HostThread::get_runtime() {
+  const Runtime runtime = SimulatedLoopThread::get_runtime();
+  return {runtime.loop, *network_, runtime.random, runtime.versions};
+}
+
 Host::Host(Environment& environment, std::string name)
     : environment_(environment),
       process_(environment.world, std::move(name)),
@@ -33,11 +38,27 @@ Host::Host(Environment& environment, std::string name)
   }
 }
 
+HostThread& Host::get_thread(size_t index) {
+  while (threads_.size() <= index) {
+    threads_.emplace_back(process_, frame_tap_).set_network_profile(network_profile_);
+  }
+  return threads_[index];
+}
+
+void Host::set_network_profile(const NetworkProfile& profile) {
+  network_profile_ = profile;
+  link_.set_profile(profile);
+  for (HostThread& thread : threads_) {
+    thread.set_network_profile(profile);
+  }
+}
+
 void Host::start() {
   if (!is_running()) {
     spdlog::info("start {}", get_name());
     process_.restart();
     ++start_count_;
+    const RunningLoopScope scope(process_);
     create_daemon();
   }
 }
@@ -49,6 +70,7 @@ std::string Host::get_location() const {
 void Host::crash(CrashKind kind) {
   spdlog::info("{} {}", kind == CrashKind::kKill ? "kill" : "power off", get_name());
   process_.crash(kind);
+  const RunningLoopScope scope(process_);
   destroy_daemon(kind);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <string>
 #include <vector>
@@ -17,6 +18,7 @@
 #include "sim/history/violation.h"
 #include "simio/simulated_disk.h"
 #include "simio/simulated_etcd.h"
+#include "simio/simulated_loop_thread.h"
 #include "simio/simulated_state_file.h"
 #include "simio/simulated_thread.h"
 
@@ -39,6 +41,20 @@ struct Environment {
 
 inline constexpr const char* kTicketKey = "the simulated cluster's ticket key";
 
+// A further thread of a host's daemon. Its frames pass the host's tap and network profile.
+class HostThread final : public SimulatedLoopThread {
+ public:
+  HostThread(SimulatedProcess& process, FrameTap& frame_tap)
+      : SimulatedLoopThread(process), network_(frame_tap.wrap_network(link_)) {}
+
+  void set_network_profile(const NetworkProfile& profile) { link_.set_profile(profile); }
+  Runtime get_runtime() override;
+
+ private:
+  ProfiledNetwork link_{get_loop(), get_loop().get_world().get_random("host"), get_loop()};
+  std::unique_ptr<Network> network_;
+};
+
 // A machine that runs one daemon, and the operator who restarts the daemon if it exits.
 class Host {
  public:
@@ -48,7 +64,12 @@ class Host {
   const std::string& get_name() const { return process_.get_name(); }
   SimulatedProcess& get_process() { return process_; }
   FrameTap& get_frame_tap() { return frame_tap_; }
-  void set_network_profile(const NetworkProfile& profile) { link_.set_profile(profile); }
+  // Index 0 is the first thread beside the main one. It is created on first use, and survives
+  // restarts.
+  HostThread& get_thread(size_t index);
+  size_t get_thread_count() const { return threads_.size(); }
+  // Each thread has a link of its own with this profile.
+  void set_network_profile(const NetworkProfile& profile);
   bool is_running() const { return !process_.is_crashed(); }
   std::string get_location() const;  // Differs for each process.
 
@@ -78,6 +99,8 @@ class Host {
   SimulatedProcess process_;
   ProfiledNetwork link_{process_, environment_.world.get_random("host"), process_};
   FrameTap frame_tap_;
+  NetworkProfile network_profile_;
+  std::deque<HostThread> threads_;
   uint64_t start_count_ = 0;
 };
 
