@@ -69,7 +69,7 @@ std::vector<TableRow> make_summary_rows(const proto::ClusterStatus& status) {
                      format_size(kReplicaCount * status.provisioned_bytes()))});
   }
   if (status.reclaim_backlog_bytes() > 0) {
-    rows.push_back({"Reclaiming:", "up to " + format_size(status.reclaim_backlog_bytes())});
+    rows.push_back({"Reclaiming:", "about " + format_size(status.reclaim_backlog_bytes())});
   }
   if (!status.failed_schedules().empty()) {
     rows.push_back(

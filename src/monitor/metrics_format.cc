@@ -233,7 +233,7 @@ void add_node(const proto::NodeInfo& node, MetricSet& metrics) {
   add_value("node_capacity_bytes", "Capacity of the store.", statistics.capacity_bytes());
   add_value("node_used_bytes", "Space in use.", statistics.used_bytes());
   add_value("node_retained_bytes", "Space that only snapshots hold.", statistics.retained_bytes());
-  add_value("node_reclaim_backlog_bytes", "Space that deletions have yet to examine.",
+  add_value("node_reclaim_backlog_bytes", "Space that deletions are estimated to free yet.",
             statistics.reclaim_backlog_bytes());
   add_value("node_metadata_bytes", "Metadata in use.", statistics.metadata_bytes());
   add_value("node_metadata_limit_bytes", "Metadata above which writes are refused.",

@@ -22,7 +22,7 @@ struct StoreStatistics {
   uint64_t reserve_bytes = 0;  // The part of capacity_bytes that is free at SpaceLevel::kCritical.
   uint64_t used_bytes = 0;
   uint64_t retained_bytes = 0;         // The part of used_bytes that is not a newest version.
-  uint64_t reclaim_backlog_bytes = 0;  // An upper estimate of what deletions have yet to examine.
+  uint64_t reclaim_backlog_bytes = 0;  // An estimate of what deletions have yet to free.
   // SpaceLevel::kFull also begins above each of these two limits.
   uint64_t metadata_bytes = 0;
   uint64_t metadata_limit_bytes = 0;

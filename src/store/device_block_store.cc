@@ -10,7 +10,7 @@ DeviceBlockStore::DeviceBlockStore(std::unique_ptr<StoreCore> core,
   core_->journal.emplace(core_->loop, core_->device, *core_->data_area, core_->state,
                          *core_->checkpointer);
   core_->reclaimer.emplace(core_->loop, core_->device, core_->scheduler, core_->state,
-                           *core_->journal);
+                           *core_->journal, *core_->data_area);
   core_->metadata_scrubber.emplace(core_->loop, core_->device, core_->scheduler, *core_->journal,
                                    *core_->checkpointer);
   core_->state.reclaim_requests.clear();
@@ -81,7 +81,7 @@ StoreStatistics DeviceBlockStore::get_statistics() const {
   return {.capacity_bytes = allocator.get_slot_count() * kBlockSize,
           .write_limit_bytes = core_->geometry->get_write_limit_slot_count() * kBlockSize,
           .reserve_bytes = core_->geometry->get_reserve_slot_count() * kBlockSize,
-          .used_bytes = (allocator.get_slot_count() - allocator.get_free_count()) * kBlockSize,
+          .used_bytes = (allocator.get_slot_count() - account.free_slot_count) * kBlockSize,
           .retained_bytes = core_->state.get_usage().retained_slot_count * kBlockSize,
           .reclaim_backlog_bytes = core_->reclaimer->count_backlog_slots() * kBlockSize,
           .metadata_bytes = account.metadata.used_bytes,

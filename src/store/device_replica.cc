@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "store/slot_order.h"
 #include "store/versions/trim_analysis.h"
 
 namespace steadydisk {
@@ -32,27 +33,28 @@ BlockData make_block_data(BlockNumber first_block, const DataArea::VersionList& 
   return result;
 }
 
-// Moves the corrupt versions out of the batch, and closes the holes that they leave in its data.
-VersionData make_version_data(const VersionScan& scan, const SlotData& slot_data) {
+// Restores the scan's order of the blocks that were read in `read_order`, without the corrupt ones.
+VersionData make_version_data(const VersionScan& scan, const BlockOrder& read_order,
+                              const SlotData& slot_data) {
+  BlockOrder read_indexes(read_order.size());
+  for (uint32_t index = 0; index < read_order.size(); ++index) {
+    read_indexes[read_order[index]] = index;
+  }
   VersionData result{.batch = {.next = scan.next}};
-  size_t read_count = 0;
-  size_t kept_count = 0;
+  BlockOrder intact_indexes;
+  const uint32_t* next_index = read_indexes.data();
   for (const BlockVersion& version : scan.versions) {
     if (!version.is_tombstone) {
-      const size_t block = read_count++;
-      if (slot_data.is_corrupt[block]) {
+      const uint32_t index = *next_index++;
+      if (slot_data.is_corrupt[index]) {
         result.corrupt_versions.push_back(version);
         continue;
       }
-      if (kept_count != block) {
-        std::memcpy(slot_data.data.data() + kept_count * kBlockSize,
-                    slot_data.data.data() + block * kBlockSize, kBlockSize);
-      }
-      ++kept_count;
+      intact_indexes.push_back(index);
     }
     result.batch.versions.push_back(version);
   }
-  result.batch.data = slot_data.data.get_slice(0, kept_count * kBlockSize);
+  result.batch.data = gather_blocks(slot_data.data, intact_indexes);
   return result;
 }
 
@@ -241,21 +243,28 @@ void DeviceReplica::start_read(BlockRange blocks, LogIndex as_of_index, IoClass 
       }));
 }
 
-size_t DeviceReplica::read_versions(const VersionQuery& query, Callback<VersionData> on_done) {
+size_t DeviceReplica::read_scan_step(const VersionQuery& query, std::optional<LogIndex> as_of_index,
+                                     Callback<VersionData> on_done) {
   const size_t step_bytes = core_.scheduler.get_step_bytes();
   const ScanLimits limits{.data_block_count = std::min<size_t>(
                               {query.max_data_blocks, kMaxTransferBlocks, step_bytes / kBlockSize}),
                           .read_count = core_.scheduler.get_step_read_count()};
-  VersionScan scan = state_.get_versions().scan_versions(query, limits, get_applied_state());
+  VersionScan scan =
+      state_.get_versions().scan_versions(query, limits, get_applied_state(), as_of_index);
   const size_t cost_bytes = scan.data_versions.size() * kBlockSize +
                             scan.read_count * BackgroundScheduler::kOperationCostBytes +
                             (scan.visited_count + 1) * kCostBytesPerVisit;
-  DataArea::VersionList versions(scan.data_versions.begin(), scan.data_versions.end());
-  core_.data_area->read_slots(std::move(versions), IoClass::kBackground,
-                              lifetime_.bind([scan = std::move(scan), on_done = std::move(on_done)](
-                                                 const SlotData& data) mutable {
-                                on_done(make_version_data(scan, data));
-                              }));
+  BlockOrder order = make_read_order(scan.data_versions);
+  DataArea::VersionList versions;
+  for (const uint32_t index : order) {
+    versions.push_back(scan.data_versions[index]);
+  }
+  core_.data_area->read_slots(
+      std::move(versions), IoClass::kBackground,
+      lifetime_.bind([scan = std::move(scan), order = std::move(order),
+                      on_done = std::move(on_done)](const SlotData& data) mutable {
+        on_done(make_version_data(scan, order, data));
+      }));
   return cost_bytes;
 }
 
@@ -282,33 +291,40 @@ void DeviceReplica::merge_versions(VersionBatch batch, bool is_repair, Callback<
     return;
   }
 
-  const SlotList slots = core_.data_area->get_allocator().allocate_slots(slot_count);
   std::vector<change::MergedVersion> versions;
-  std::vector<BlockWrite> writes;
-  const Slot* next_slot = slots.data();
-  size_t data_offset = 0;
+  std::vector<BlockVersion> written_versions;
+  std::vector<std::pair<size_t, uint32_t>> written_indexes;  // In `versions` and in `batch.data`.
+  uint32_t data_index = 0;
   for (const BlockVersion& version : batch.versions) {
     if (version.is_tombstone) {
       versions.push_back({version.blocks, {version.index}});
       continue;
     }
     if (is_written(version)) {
-      const Slot slot = *next_slot++;
-      append_slot_writes({&slot, 1}, batch.data.get_slice(data_offset, kBlockSize), writes);
-      versions.push_back({version.blocks, {version.index, slot, version.checksum}});
+      written_versions.push_back(version);
+      written_indexes.emplace_back(versions.size(), data_index);
+      versions.push_back({version.blocks, {version.index, kNoSlot, version.checksum}});
     }
-    data_offset += kBlockSize;
+    ++data_index;
+  }
+  const SlotList slots = core_.data_area->allocate_slots(slot_count);
+  BlockOrder data_order;
+  for (const uint32_t index : make_allocation_order(written_versions)) {
+    versions[written_indexes[index].first].version.slot = slots[data_order.size()];
+    data_order.push_back(written_indexes[index].second);
   }
   auto finish_merge = [this, versions = std::move(versions), is_repair,
                        on_done = std::move(on_done)]() mutable {
     commit_merge(versions, is_repair);
     on_done(Result<>{});
   };
-  if (writes.empty()) {
+  if (slots.empty()) {
     core_.device.defer_callback(lifetime_.bind(std::move(finish_merge)));
     return;
   }
 
+  std::vector<BlockWrite> writes;
+  append_slot_writes(slots, gather_blocks(batch.data, data_order), writes);
   // The data is durable before any record names it, so no foreground batch waits for it.
   core_.merging_slots[slots.front()] = slots;
   auto adopt_slots = lifetime_.bind([](bool& is_adopted) { is_adopted = true; });

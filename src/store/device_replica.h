@@ -62,7 +62,13 @@ class DeviceReplica final : public StoredReplica {
     start_read(blocks, as_of_index, IoClass::kBackground, std::move(on_done));
   }
   BlockChanges list_changes(const ChangeQuery& query) const override;
-  size_t read_versions(const VersionQuery& query, Callback<VersionData> on_done) override;
+  size_t read_versions(const VersionQuery& query, Callback<VersionData> on_done) override {
+    return read_scan_step(query, std::nullopt, std::move(on_done));
+  }
+  size_t read_snapshot_versions(const VersionQuery& query, LogIndex snapshot_index,
+                                Callback<VersionData> on_done) override {
+    return read_scan_step(query, snapshot_index, std::move(on_done));
+  }
   void merge_versions(VersionBatch batch, bool is_repair, Callback<Result<>> on_done) override;
 
  private:
@@ -70,6 +76,8 @@ class DeviceReplica final : public StoredReplica {
   Result<> store_entry(LogEntry entry, bool is_replacement);
   void start_read(BlockRange blocks, LogIndex as_of_index, IoClass io_class,
                   Callback<BlockData> on_done);
+  size_t read_scan_step(const VersionQuery& query, std::optional<LogIndex> as_of_index,
+                        Callback<VersionData> on_done);
   Result<> check_merge(const VersionBatch& batch, bool is_repair) const;
   bool is_data_needed(const BlockVersion& version, bool is_repair) const;
   void commit_merge(const std::vector<change::MergedVersion>& versions, bool is_repair);

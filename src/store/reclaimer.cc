@@ -11,14 +11,31 @@ constexpr size_t kVersionsPerRange = 8;  // The cost of finding a range.
 
 }  // namespace
 
+Reclaimer::Reclaimer(EventLoop& loop, StoreDevice& device, BackgroundScheduler& scheduler,
+                     StoreState& state, Journal& journal, DataArea& data_area)
+    : loop_(loop),
+      device_(device),
+      scheduler_(scheduler),
+      state_(state),
+      journal_(journal),
+      data_area_(data_area),
+      next_step_timer_(loop) {
+  data_area_.set_deferral_handler([this] { schedule_step(); });
+}
+
+bool Reclaimer::has_work() const {
+  return !scans_.empty() || !state_.deleted_versions.empty() || data_area_.has_deferred_slots();
+}
+
 void Reclaimer::schedule_step() {
   for (const MemberId member_id : state_.reclaim_requests) {
     Scan& scan = scans_[member_id];
     scan.must_repeat = scan.next_block > 0;
+    scan.freed_slot_count = scan.kept_slot_count = 0;
     update_backlog(member_id, scan);
   }
   state_.reclaim_requests.clear();
-  if ((scans_.empty() && state_.deleted_versions.empty()) || std::exchange(is_step_queued_, true)) {
+  if (!has_work() || std::exchange(is_step_queued_, true)) {
     return;
   }
   scheduler_.submit_step(
@@ -40,14 +57,24 @@ uint64_t Reclaimer::count_backlog_slots() const {
 void Reclaimer::update_backlog(MemberId member_id, Scan& scan) {
   const auto replica = state_.get_replicas().find(member_id);
   scan_backlog_slot_count_ -= scan.backlog_slot_count;
-  scan.backlog_slot_count =
-      replica == state_.get_replicas().end() ? 0 : replica->second.get_usage().retained_slot_count;
+  scan.backlog_slot_count = 0;
+  if (replica != state_.get_replicas().end()) {
+    const uint64_t retained_count = replica->second.get_usage().retained_slot_count;
+    const uint64_t unexamined_count =
+        retained_count - std::min(retained_count, scan.kept_slot_count);
+    const uint64_t examined_count = scan.freed_slot_count + scan.kept_slot_count;
+    scan.backlog_slot_count =
+        replica->second.get_applied_state().snapshots.empty()
+            ? unexamined_count
+            : unexamined_count * scan.freed_slot_count / std::max<uint64_t>(examined_count, 1);
+  }
   scan_backlog_slot_count_ += scan.backlog_slot_count;
 }
 
 void Reclaimer::run_step(BackgroundScheduler::Permit& permit) {
   const Instant start_time = loop_.get_time();
-  size_t version_count = 0;
+  // The deferred slots come first, so that deletions cannot accumulate them.
+  size_t version_count = data_area_.free_deferred_slots(kVersionsPerStep);
   while (version_count < kVersionsPerStep && !(scans_.empty() && state_.deleted_versions.empty())) {
     version_count += kVersionsPerRange +
                      (state_.deleted_versions.empty() ? continue_scan() : free_deleted_range());
@@ -90,7 +117,6 @@ size_t Reclaimer::continue_scan() {
   }
   auto& [member_id, scan] = *entry;
   last_member_id_ = member_id;
-  update_backlog(member_id, scan);
   const auto replica = state_.get_replicas().find(member_id);
   const std::optional<BlockRange> blocks =
       replica == state_.get_replicas().end()
@@ -98,7 +124,8 @@ size_t Reclaimer::continue_scan() {
           : replica->second.get_versions().find_step_range(scan.next_block, kVersionsPerStep);
   if (!blocks) {
     if (scan.must_repeat) {
-      scan = {.backlog_slot_count = scan.backlog_slot_count};
+      scan.next_block = 0;
+      scan.must_repeat = false;
     } else {
       scan_backlog_slot_count_ -= scan.backlog_slot_count;
       scans_.erase(entry);
@@ -109,9 +136,16 @@ size_t Reclaimer::continue_scan() {
   const ExtentVersions& extent = *replica->second.get_versions().find_extent(blocks->first);
   const auto [first, end] = get_extent_offsets(*blocks);
   const size_t version_count = std::min(extent.count_retained_versions(), kVersionsPerStep);
+  const uint64_t examined_count = extent.count_retained_slots(first, end);
+  const VersionUsage& usage = replica->second.get_versions().get_usage();
+  const uint64_t retained_count = usage.retained_slot_count;
   if (extent.has_unneeded_version(first, end, replica->second.get_applied_state())) {
     journal_.commit_change(change::ReclaimVersions{member_id, *blocks}, Journal::Commit::kLazy);
   }
+  const uint64_t freed_count = retained_count - usage.retained_slot_count;
+  scan.freed_slot_count += freed_count;
+  scan.kept_slot_count += examined_count - freed_count;
+  update_backlog(member_id, scan);
   return version_count;
 }
 

@@ -6,32 +6,33 @@
 
 namespace steadydisk {
 
-// Frees the versions of deleted snapshots and deleted replicas, in scheduler steps. Its progress is
-// not stored: after a restart it examines every retained version again.
+// Frees the versions of deleted snapshots and deleted replicas, and the data area's deferred slots,
+// in scheduler steps. Its progress is not stored: after a restart it examines every retained
+// version again.
 class Reclaimer {
  public:
   Reclaimer(EventLoop& loop, StoreDevice& device, BackgroundScheduler& scheduler, StoreState& state,
-            Journal& journal)
-      : loop_(loop),
-        device_(device),
-        scheduler_(scheduler),
-        state_(state),
-        journal_(journal),
-        next_step_timer_(loop) {}
+            Journal& journal, DataArea& data_area);
 
   // Starts on any work that changes have left in the state.
   void schedule_step();
 
   bool has_pending_scan(MemberId member_id) const;
+  // Exact for deleted replicas and for those without a snapshot. For other scans, it assumes that
+  // the rest frees the same share of its retained slots as the examined part.
   uint64_t count_backlog_slots() const;
 
  private:
   struct Scan {
     BlockNumber next_block = 0;
     bool must_repeat = false;         // A request arrived after the scan had begun.
-    uint64_t backlog_slot_count = 0;  // The retained slots, at the last request or step.
+    uint64_t backlog_slot_count = 0;  // The estimate at the last request or step.
+    // The retained slots that it has examined since the last request.
+    uint64_t freed_slot_count = 0;
+    uint64_t kept_slot_count = 0;
   };
 
+  bool has_work() const;
   void update_backlog(MemberId member_id, Scan& scan);
   // Each returns the number of versions that it examined.
   size_t free_deleted_range();
@@ -43,6 +44,7 @@ class Reclaimer {
   BackgroundScheduler& scheduler_;
   StoreState& state_;
   Journal& journal_;
+  DataArea& data_area_;
   std::map<MemberId, Scan> scans_;
   uint64_t scan_backlog_slot_count_ = 0;  // The sum over `scans_`.
   MemberId last_member_id_ = 0;           // Scans take turns.

@@ -38,7 +38,7 @@ void StoreCore::commit_change(Change change, Journal::Commit commit) {
 
 SpaceAccount StoreCore::get_account() const {
   return {.geometry = *geometry,
-          .free_slot_count = data_area->get_allocator().get_free_count(),
+          .free_slot_count = data_area->get_free_slot_count(),
           .metadata = {state.get_image_bytes(), geometry->get_max_image_bytes()},
           .memory = {state.get_memory_bytes() + excess_memory_bytes, memory_budget.map_bytes}};
 }

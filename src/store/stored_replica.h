@@ -126,6 +126,10 @@ class StoredReplica {
   // that touches the extent, even for blocks that have since been written. Other trims may also
   // repeat, and reach beyond the step.
   virtual size_t read_versions(const VersionQuery& query, Callback<VersionData> on_done) = 0;
+  // The same, but only for the data versions to which the live snapshot at `snapshot_index`
+  // resolves. It returns no tombstones.
+  virtual size_t read_snapshot_versions(const VersionQuery& query, LogIndex snapshot_index,
+                                        Callback<VersionData> on_done) = 0;
   // Adds committed versions, none above the applied index, in any order and any number of times.
   // It keeps for each block the newest version and those that live snapshots retain. A version
   // that is already held is rewritten only if `is_repair` is set. When `on_done` reports success,

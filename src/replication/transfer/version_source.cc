@@ -1,7 +1,6 @@
 #include "replication/transfer/version_source.h"
 
 #include <algorithm>
-#include <cstring>
 #include <limits>
 
 #include "base/rare_path.h"
@@ -78,7 +77,11 @@ void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
           return;
         }
         const bool is_single_block = query.end_block == query.start.block + 1;
-        read_step(std::move(query), std::move(permit),
+        std::optional<LogIndex> snapshot_index;
+        if (origin) {
+          snapshot_index = context_.log.get_applied_state().find_snapshot(origin->snapshot_epoch);
+        }
+        read_step(std::move(query), snapshot_index, std::move(permit),
                   [this, channel, arrival_time, origin, is_single_block,
                    reply = std::move(reply)](VersionData versions) mutable {
                     if (is_single_block && awaits_own_copy(context_, versions)) {
@@ -109,7 +112,7 @@ void VersionSource::scrub_versions(VersionCursor start, Callback<VersionCursor, 
       lifetime_.bind(
           [this, start, on_done = std::move(on_done)](std::unique_ptr<Permit> permit) mutable {
             read_step({.indexes = {{1, std::numeric_limits<LogIndex>::max()}}, .start = start},
-                      std::move(permit),
+                      std::nullopt, std::move(permit),
                       [on_done = std::move(on_done)](const VersionData& versions) mutable {
                         on_done(versions.batch.next, versions.batch.data.size());
                       });
@@ -133,14 +136,12 @@ bool VersionSource::resolve_query(VersionQuery& query,
 void VersionSource::fill_reply(VersionData versions, const std::optional<OriginFetch>& origin,
                                FetchReply& reply) const {
   if (origin) {
-    const std::optional<LogIndex> index =
-        context_.log.get_applied_state().find_snapshot(origin->snapshot_epoch);
-    if (!index) {
+    if (!context_.log.get_applied_state().find_snapshot(origin->snapshot_epoch)) {
       return;
     }
-    versions.batch = make_base_batch(versions.batch, *index);
-    std::erase_if(versions.corrupt_versions,
-                  [&](const BlockVersion& version) { return !is_in_snapshot(version, *index); });
+    for (BlockVersion& version : versions.batch.versions) {
+      version.index = kBaseIndex;
+    }
   }
   reply.status = FetchReply::Status::kFound;
   reply.batch = std::move(versions.batch);
@@ -154,46 +155,26 @@ void VersionSource::fill_reply(VersionData versions, const std::optional<OriginF
   }
 }
 
-bool VersionSource::is_in_snapshot(const BlockVersion& version, LogIndex snapshot_index) const {
-  return context_.stored.get_oldest_version_index(version.blocks, snapshot_index) == version.index;
-}
-
-VersionBatch VersionSource::make_base_batch(const VersionBatch& batch,
-                                            LogIndex snapshot_index) const {
-  VersionBatch base{.next = batch.next};
-  size_t offset = 0;
-  for (const BlockVersion& version : batch.versions) {
-    if (version.is_tombstone) {
-      continue;
-    }
-    if (is_in_snapshot(version, snapshot_index)) {
-      std::memmove(batch.data.data() + base.versions.size() * kBlockSize,
-                   batch.data.data() + offset, kBlockSize);
-      base.versions.push_back({version.blocks, kBaseIndex, false, version.checksum});
-    }
-    offset += kBlockSize;
-  }
-  base.data = batch.data.get_slice(0, base.versions.size() * kBlockSize);
-  return base;
-}
-
 bool VersionSource::holds_indexes(const IntervalSet& indexes) const {
   return indexes.get_intervals().back().end <= context_.log.get_applied_index() + 1 &&
          indexes.get_intersection(context_.get_metadata().gaps).empty();
 }
 
-void VersionSource::read_step(VersionQuery query, std::unique_ptr<Permit> permit,
-                              Callback<VersionData> on_done) {
+void VersionSource::read_step(VersionQuery query, std::optional<LogIndex> snapshot_index,
+                              std::unique_ptr<Permit> permit, Callback<VersionData> on_done) {
   query.max_data_blocks = std::min<size_t>(query.max_data_blocks,
                                            context_.node.scheduler.get_step_bytes() / kBlockSize);
   const std::shared_ptr<Permit> shared_permit = std::move(permit);
-  shared_permit->set_cost(context_.stored.read_versions(
-      query, lifetime_.bind(
-                 [this, shared_permit, on_done = std::move(on_done)](VersionData versions) mutable {
-                   shared_permit->set_data_bytes(versions.batch.data.size());
-                   repairer_.repair_versions(versions.corrupt_versions);
-                   on_done(std::move(versions));
-                 })));
+  Callback<VersionData> on_read = lifetime_.bind(
+      [this, shared_permit, on_done = std::move(on_done)](VersionData versions) mutable {
+        shared_permit->set_data_bytes(versions.batch.data.size());
+        repairer_.repair_versions(versions.corrupt_versions);
+        on_done(std::move(versions));
+      });
+  StoredReplica& stored = context_.stored;
+  shared_permit->set_cost(
+      snapshot_index ? stored.read_snapshot_versions(query, *snapshot_index, std::move(on_read))
+                     : stored.read_versions(query, std::move(on_read)));
 }
 
 }  // namespace steadydisk

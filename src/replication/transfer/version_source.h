@@ -29,12 +29,10 @@ class VersionSource {
   void fill_reply(VersionData versions, const std::optional<OriginFetch>& origin,
                   FetchReply& reply) const;
   void send_versions(ChannelId channel, FetchReply reply, Instant arrival_time);
-  bool is_in_snapshot(const BlockVersion& version, LogIndex snapshot_index) const;
-  // Keeps the versions that the snapshot resolves to, as base versions.
-  // It rearranges the bytes of `batch.data`, which the result shares.
-  VersionBatch make_base_batch(const VersionBatch& batch, LogIndex snapshot_index) const;
-  // Starts the repair of the corrupt versions that it finds.
-  void read_step(VersionQuery query, std::unique_ptr<BackgroundScheduler::Permit> permit,
+  // With `snapshot_index`, it reads only that snapshot's data. It starts the repair of the corrupt
+  // versions that it finds.
+  void read_step(VersionQuery query, std::optional<LogIndex> snapshot_index,
+                 std::unique_ptr<BackgroundScheduler::Permit> permit,
                  Callback<VersionData> on_done);
 
   MemberContext& context_;

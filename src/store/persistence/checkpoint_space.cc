@@ -204,12 +204,11 @@ bool CheckpointSpace::is_ring_block_free(uint64_t position, uint64_t log_start) 
 }
 
 std::optional<SlotList> CheckpointSpace::allocate_blocks(uint64_t count) {
-  SlotAllocator& allocator = data_area_.get_allocator();
-  const uint64_t slot_count = std::min(count, allocator.get_free_count());
+  const uint64_t slot_count = std::min(count, data_area_.get_free_slot_count());
   if (slot_count < count && get_extension().get_free_count() < count - slot_count) {
     return std::nullopt;
   }
-  SlotList blocks = allocator.allocate_slots(slot_count);
+  SlotList blocks = data_area_.allocate_slots(slot_count);
   if (slot_count < count) {
     const SlotList other_blocks = get_extension().allocate_slots(count - slot_count);
     blocks.insert(blocks.end(), other_blocks.begin(), other_blocks.end());

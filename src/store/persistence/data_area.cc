@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxWriteBlocks = 256;
 static_assert(kMaxWriteBlocks <= Device::kMaxBuffersPerWrite);
+constexpr size_t kMaxUndeferredSlotCount = 128;
 
 }  // namespace
 
@@ -118,10 +119,42 @@ void DataArea::free_slots(std::vector<Slot> slots) {
     }
     return pin != pins_.end();
   });
-  allocator_.free_slots(slots);
+  // The recovery has no handler, and no request to delay.
+  if (slots.size() <= kMaxUndeferredSlotCount || !on_deferral_) {
+    allocator_.free_slots(slots);
+    return;
+  }
+  count_rare_path<"store.slots_deferred">();
+  deferred_count_ += slots.size();
+  deferred_slots_.push_back(std::move(slots));
+  on_deferral_();
+}
+
+size_t DataArea::free_deferred_slots(size_t max_count) {
+  const size_t total_count = std::min<uint64_t>(max_count, deferred_count_);
+  for (size_t missing_count = total_count; missing_count > 0;) {
+    std::vector<Slot>& slots = deferred_slots_.front();
+    const size_t count = std::min(missing_count, slots.size());
+    allocator_.free_slots(std::span(slots).last(count));
+    slots.resize(slots.size() - count);
+    missing_count -= count;
+    if (slots.empty()) {
+      deferred_slots_.pop_front();
+    }
+  }
+  deferred_count_ -= total_count;
+  return total_count;
+}
+
+SlotList DataArea::allocate_slots(size_t count, AllocationHint hint) {
+  free_deferred_slots(count);
+  return allocator_.allocate_slots(count, hint);
 }
 
 void DataArea::collect_pending_slots(std::vector<Slot>& slots) const {
+  for (const std::vector<Slot>& deferred : deferred_slots_) {
+    slots.insert(slots.end(), deferred.begin(), deferred.end());
+  }
   for (const auto& [slot, pin] : pins_) {
     if (pin.is_freed) {
       slots.push_back(slot);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <bitset>
+#include <deque>
 #include <map>
 #include <span>
 #include <vector>
@@ -33,13 +34,24 @@ class DataArea {
   SlotAllocator& get_allocator() { return allocator_; }
   const SlotAllocator& get_allocator() const { return allocator_; }
 
+  // Includes the slots that wait for free_deferred_slots().
+  uint64_t get_free_slot_count() const { return allocator_.get_free_count() + deferred_count_; }
+  // `count` is at most get_free_slot_count(). It first frees as many deferred slots, so those
+  // never refuse a write, and overwrites cannot accumulate them on a saturated thread.
+  SlotList allocate_slots(size_t count, AllocationHint hint = {});
+
   // Reads and verifies up to kMaxTransferBlocks. `on_done` never runs inside the call.
   void read_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done);
   // Writes data that is already durable in the journal, without a flush, and after the requests
   // that are ready. Until `on_done`, reads of its slots are served from memory.
   void write_back_slots(std::vector<BlockWrite> writes, Callback<> on_done);
-  // Frees each of `slots` once no read or write-back of that slot is in flight.
+  // Frees each of `slots` once no read or write-back of that slot is in flight. Updating the
+  // allocator takes up to 100 ns a slot, so a long list is deferred, and `on_deferral` is called.
   void free_slots(std::vector<Slot> slots);
+  void set_deferral_handler(Callback<> on_deferral) { on_deferral_ = std::move(on_deferral); }
+  bool has_deferred_slots() const { return deferred_count_ > 0; }
+  // Passes up to `max_count` deferred slots to the allocator, and returns their number.
+  size_t free_deferred_slots(size_t max_count);
   // Until unpin_slot(), free_slots() does not make the allocated `slot` available.
   void pin_slot(Slot slot) { ++pins_[slot].operation_count; }
   void unpin_slot(Slot slot);
@@ -58,6 +70,10 @@ class DataArea {
   StoreDevice& device_;
   Slot first_slot_;
   SlotAllocator allocator_;
+  // Nothing owns or pins them. Each takes a third of the memory that its version has released.
+  std::deque<std::vector<Slot>> deferred_slots_;
+  uint64_t deferred_count_ = 0;
+  Callback<> on_deferral_;
   std::map<Slot, Buffer> unwritten_blocks_;
   absl::flat_hash_map<Slot, Pin> pins_;
 };

@@ -63,7 +63,7 @@ SlotList Journal::allocate_slots(size_t count) {
     const BlockWrite& last_write = open_batch_.data_writes.back();
     hint.next_slot = last_write.first_block + last_write.block_count;
   }
-  return data_area_.get_allocator().allocate_slots(count, hint);
+  return data_area_.allocate_slots(count, hint);
 }
 
 void Journal::commit_change(Change change, Commit commit) {

@@ -156,6 +156,14 @@ size_t ExtentVersions::collect_slots(uint32_t first, uint32_t end, std::vector<S
   return version_count;
 }
 
+size_t ExtentVersions::count_retained_slots(uint32_t first, uint32_t end) const {
+  size_t slot_count = 0;
+  retained_.visit_spans(first, end, [&](std::span<const KeyedVersion> entries) {
+    slot_count += entries.size() - std::ranges::count(entries, kNoSlot, &KeyedVersion::slot);
+  });
+  return slot_count;
+}
+
 bool ExtentVersions::is_thin() const {
   return whole_trims_.size() + newest_.get_run_count() + retained_.size() <=
              (has_only_whole_trims() ? kMaxThinWholeTrimCount : kMaxThinEntryCount) &&

@@ -89,6 +89,7 @@ class ExtentVersions {
   size_t count_retained_versions() const {
     return retained_.size() + count_retained_trims() + std::max<size_t>(whole_trims_.size(), 1) - 1;
   }
+  size_t count_retained_slots(uint32_t first, uint32_t end) const;
   // True if reclaim_versions() would drop a version.
   bool has_unneeded_version(uint32_t first, uint32_t end, const GroupState& state) const;
   // True if a thin image can hold the extent.

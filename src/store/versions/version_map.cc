@@ -15,12 +15,15 @@ constexpr size_t kMaxVersionsPerScan = 256;
 // The receiver merges a partial trim block by block if the extent is dense or has replaced it.
 constexpr size_t kMaxTrimmedBlocksPerScan = size_t{16} * kBlocksPerExtent;
 constexpr size_t kThinImageWordsPerStep = 512;
+// The receiver gives adjacent slots only to the blocks of one step.
+constexpr BlockNumber kBlocksPerPage = 2;
 
 // Builds one VersionScan, extent by extent.
 class VersionScanner {
  public:
-  VersionScanner(const VersionQuery& query, ScanLimits limits, const GroupState& state)
-      : query_(query), limits_(limits), state_(state) {}
+  VersionScanner(const VersionQuery& query, ScanLimits limits, const GroupState& state,
+                 std::optional<LogIndex> as_of_index)
+      : query_(query), limits_(limits), state_(state), as_of_index_(as_of_index) {}
 
   // Scans from `start` to `end_block`, both in `extent`. Returns false if the step is full.
   bool scan_extent(const ExtentVersions& extent, VersionCursor start, BlockNumber end_block) {
@@ -34,7 +37,8 @@ class VersionScanner {
     }
     const BlockNumber base = start.block - start.block % kBlocksPerExtent;
     for (const LogIndex index : extent.get_whole_trims()) {
-      if (query_.indexes.contains(index) && extent.is_whole_trim_needed(index, state_)) {
+      if (!as_of_index_ && query_.indexes.contains(index) &&
+          extent.is_whole_trim_needed(index, state_)) {
         scan_.versions.push_back({{base, kBlocksPerExtent}, index, true});
       }
     }
@@ -42,7 +46,7 @@ class VersionScanner {
     // The retained trims cut the blocks into ranges, each of which only its first block's trims
     // overlap. A step that starts inside a trim repeats it, as another source may have begun the
     // scan.
-    const RetainedTrims* trims = extent.get_retained_trims();
+    const RetainedTrims* trims = as_of_index_ ? nullptr : extent.get_retained_trims();
     const uint32_t end = end_block - base;
     for (uint32_t first = start.block - base, min_first = 0; first < end; min_first = first) {
       if (trims != nullptr) {
@@ -72,6 +76,14 @@ class VersionScanner {
   VersionScan& get_scan() { return scan_; }
 
  private:
+  // The scan's sizes before the first data version of a page.
+  struct PageStart {
+    BlockNumber block = 0;
+    size_t version_count = 0;
+    size_t data_version_count = 0;
+    size_t read_count = 0;
+  };
+
   // Never true before the first visit, so that the cursor advances.
   bool is_full() const {
     return scan_.visited_count >= kMaxVisitsPerScan ||
@@ -88,11 +100,18 @@ class VersionScanner {
     });
   }
 
+  bool is_selected(const ExtentVersions& extent, const VersionRun& run) const {
+    const LogIndex index = run.version.index;
+    return query_.indexes.contains(index) &&
+           (as_of_index_ ? run.version.has_data() &&
+                               extent.resolve_block(run.first, *as_of_index_).index == index
+                         : extent.is_version_needed(run.first, index, state_));
+  }
+
   // Returns false if the step is full. `base` is the first block of `extent`.
   bool visit_run(const ExtentVersions& extent, BlockNumber base, const VersionRun& run) {
     scan_.next = {base + run.first, run.version.index};
-    if (is_full() || (query_.indexes.contains(run.version.index) &&
-                      extent.is_version_needed(run.first, run.version.index, state_) &&
+    if (is_full() || (is_selected(extent, run) &&
                       !add_version({base + run.first, run.end - run.first}, run.version))) {
       return false;
     }
@@ -109,24 +128,53 @@ class VersionScanner {
         return true;
       }
       run->second = scan_.versions.size();
-    } else {
-      std::vector<StoredVersion>& data = scan_.data_versions;
-      const bool starts_read = data.empty() || data.back().slot + 1 != version.slot;
-      if (!data.empty() && (data.size() >= limits_.data_block_count ||
-                            (starts_read && scan_.read_count >= limits_.read_count))) {
-        return false;
-      }
-      scan_.read_count += starts_read ? 1 : 0;
-      data.push_back(version);
+    } else if (!add_data_version(blocks.first, version)) {
+      return false;
     }
     scan_.versions.push_back({blocks, version.index, !version.has_data(), version.checksum});
     return true;
   }
 
+  bool add_data_version(BlockNumber block, const StoredVersion& version) {
+    std::vector<StoredVersion>& data = scan_.data_versions;
+    const size_t neighbor_count = std::ranges::count_if(data, [&](const StoredVersion& other) {
+      return other.slot + 1 == version.slot || other.slot == version.slot + 1;
+    });
+    const BlockNumber page_block = block - block % kBlocksPerPage;
+    if (data.empty() || page_block != page_start_.block) {
+      if (!data.empty() && neighbor_count == 0 && scan_.read_count >= limits_.read_count) {
+        return false;
+      }
+      page_start_ = {page_block, scan_.versions.size(), data.size(), scan_.read_count};
+    }
+    if (!data.empty() && data.size() >= limits_.data_block_count) {
+      remove_partial_page();
+      return false;
+    }
+    scan_.read_count = scan_.read_count + 1 - neighbor_count;
+    data.push_back(version);
+    return true;
+  }
+
+  // Leaves the last page to the next step, unless it is the only one.
+  void remove_partial_page() {
+    if (page_start_.data_version_count == 0 ||
+        page_start_.data_version_count == scan_.data_versions.size()) {
+      return;
+    }
+    const BlockVersion& first = scan_.versions[page_start_.version_count];
+    scan_.next = {first.blocks.first, first.index};
+    scan_.versions.resize(page_start_.version_count);
+    scan_.data_versions.resize(page_start_.data_version_count);
+    scan_.read_count = page_start_.read_count;
+  }
+
   const VersionQuery& query_;
   const ScanLimits limits_;
   const GroupState& state_;
+  const std::optional<LogIndex> as_of_index_;
   VersionScan scan_;
+  PageStart page_start_;  // Of the last data version.
   size_t max_version_count_ = kMaxVersionsPerScan;
   size_t trimmed_block_count_ = 0;                        // Without whole trims.
   absl::flat_hash_map<LogIndex, size_t> tombstone_runs_;  // The last run of each index.
@@ -178,8 +226,9 @@ std::vector<uint64_t> VersionMap::make_thin_images(BlockNumber& next_block) cons
 }
 
 VersionScan VersionMap::scan_versions(const VersionQuery& query, ScanLimits limits,
-                                      const GroupState& state) const {
-  VersionScanner scanner(query, limits, state);
+                                      const GroupState& state,
+                                      std::optional<LogIndex> as_of_index) const {
+  VersionScanner scanner(query, limits, state, as_of_index);
   const BlockNumber end_block = std::min(query.end_block, kBlocksPerGroup);
   for (uint32_t number = extents_.find_next_number(query.start.block / kBlocksPerExtent);
        std::max(number * kBlocksPerExtent, query.start.block) < end_block;

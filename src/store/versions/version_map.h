@@ -9,7 +9,8 @@
 
 namespace steadydisk {
 
-// A step returns one data block even if that exceeds a limit.
+// A step returns one data block even if that exceeds a limit. It ends between two pages of 8 KiB
+// unless one page fills it, so the reads of its last page can exceed `read_count`.
 struct ScanLimits {
   size_t data_block_count = 0;
   size_t read_count = 0;
@@ -21,7 +22,7 @@ struct VersionScan {
   std::vector<StoredVersion> data_versions;  // One for each of `versions` that is not a tombstone.
   VersionCursor next;
   size_t visited_count = 0;
-  size_t read_count = 0;  // The runs of adjacent slots in `data_versions`.
+  size_t read_count = 0;  // The runs of adjacent slots among `data_versions`, in any order.
 };
 
 // The numbers of the extents that `blocks` overlap.
@@ -54,8 +55,9 @@ class VersionMap {
   // Returns the images of consecutive thin extents from `next_block` on, up to about 4 KiB, and
   // moves `next_block` behind them.
   std::vector<uint64_t> make_thin_images(BlockNumber& next_block) const;
-  VersionScan scan_versions(const VersionQuery& query, ScanLimits limits,
-                            const GroupState& state) const;
+  // With `as_of_index`, it finds only the data versions that resolve_block() returns for it.
+  VersionScan scan_versions(const VersionQuery& query, ScanLimits limits, const GroupState& state,
+                            std::optional<LogIndex> as_of_index = std::nullopt) const;
 
   // Calls `function` with the extent of `block`, which it creates if necessary.
   template <typename Function>
