@@ -159,7 +159,7 @@ class ControlPlaneRun : private LoadRun {
     request.mutable_list_volumes();
     report_.add_measurement("list_volumes_seconds", run_request(request));
     request.mutable_get_status();
-    report_.add_target("status_seconds", run_request(request), Bound::kBelow, 1);
+    report_.add_target("status_seconds", run_request(request), Bound::kAtMost, 0.2);
   }
 
   void fail_managers() {

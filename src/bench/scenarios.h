@@ -11,6 +11,7 @@
 namespace steadydisk::bench {
 
 void run_storm(Report& report, const BenchOptions& options);
+void run_rough(Report& report, const BenchOptions& options);
 void run_storm_disk(Report& report, const BenchOptions& options);
 void run_failover(Report& report, const BenchOptions& options);
 void run_snapshots(Report& report, const BenchOptions& options);
@@ -43,8 +44,10 @@ struct Scenario {
   bool has_storm_fault;  // Whether is_victim_slow and pauses_second_node apply.
 };
 
-inline constexpr std::array<Scenario, 25> kScenarios = {{
+inline constexpr std::array<Scenario, 26> kScenarios = {{
     {"storm", "Lose a node, snapshot every disk and delete the older snapshots", run_storm, true},
+    {"rough", "The storm with packet loss, pauses, black holes, stalls and discards", run_rough,
+     false},
     {"storm-disk", "The storm on the real disk, with 6 nodes", run_storm_disk, true},
     {"failover", "The longest write when a node dies, pauses or hangs", run_failover, false},
     {"snapshots", "The cost of one snapshot, and of 1,000", run_snapshots, false},

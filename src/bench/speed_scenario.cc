@@ -29,7 +29,7 @@ constexpr std::array<Workload, 6> kWorkloads = {{
 
 constexpr Duration kWarmUpDuration = 1s;
 constexpr Duration kWorkloadDuration = 10s;
-constexpr double kTmpfsOneDiskIops = 200'000;  // One gateway serves it.
+constexpr double kTmpfsOneDiskIops = 265'000;  // One gateway serves it.
 
 // The figures of one system that the targets compare.
 struct SpeedFigures {

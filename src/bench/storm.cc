@@ -44,10 +44,14 @@ ClusterShape make_peer_shape() {
           .is_on_disk = true};
 }
 
+std::string get_victim(const BenchOptions& options) {
+  return options.is_victim_slow ? kSlowNode : kHealthyVictim;
+}
+
 void run_idle_phase(ClusterRun& run, const BenchOptions& options, const std::string& name) {
   run.snapshot_all_volumes("older");
   run.warm_up(scale_duration(kWarmUpDuration, options));
-  run.measure_phase(name, scale_duration(kPhaseDuration, options), run.get_disks());
+  run.measure_phase(name, scale_duration(run.get_shape().phase_duration, options), run.get_disks());
 }
 
 StormEvents run_storm_phase(ClusterRun& run, const BenchOptions& options,
@@ -57,9 +61,9 @@ StormEvents run_storm_phase(ClusterRun& run, const BenchOptions& options,
   if (run.is_aborted()) {
     return events;
   }
-  const Duration duration = scale_duration(kPhaseDuration, options);
+  const Duration duration = scale_duration(run.get_shape().phase_duration, options);
   const uint64_t initial_rebuild_bytes = run.get_latest_sample().rebuild_received_bytes;
-  const std::string victim = options.is_victim_slow ? kSlowNode : kHealthyVictim;
+  const std::string victim = get_victim(options);
   run.begin_step("storm", duration);
   const Instant start_time =
       run.mark_event(fault_signal ? fmt::format("{} {}, snapshots begin", victim,

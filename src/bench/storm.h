@@ -10,7 +10,6 @@
 namespace steadydisk::bench {
 
 inline constexpr Duration kWarmUpDuration = 10s;
-inline constexpr Duration kPhaseDuration = 30s;
 inline constexpr const char* kHealthyVictim = "node-2";
 
 // Both are unscaled.
@@ -28,6 +27,9 @@ struct RebuildSummary {
   double megabytes_per_second = kNotMeasured;
   double survivor_megabytes_per_second = kNotMeasured;
 };
+
+// The node that fails in run_storm_phase().
+std::string get_victim(const BenchOptions& options);
 
 // Snapshots all disks, warms up and measures the phase `name`. The traffic is already running.
 void run_idle_phase(ClusterRun& run, const BenchOptions& options, const std::string& name = "idle");

@@ -10,6 +10,11 @@ namespace {
 // The best figures recorded for Ceph and Vitastor; see docs/reference/benchmarks.md.
 constexpr double kBestPeerIdleP99Milliseconds = 3.9;
 constexpr double kBestPeerRebuildMegabytesPerSecond = 181;
+// Release 0.4.0's medians on 32 cores; see docs/reference/benchmarks.md.
+constexpr double kPreviousRebuildSeconds = 8.3;
+constexpr double kPreviousRebuildP99Milliseconds = 2;
+constexpr double kPreviousDoubleLoadIdleP99Milliseconds = 4.5;
+constexpr double kPreviousDoubleLoadRebuildP99Milliseconds = 6.8;
 // Of the older snapshots, when the storm begins.
 constexpr Duration kSnapshotAge = kWarmUpDuration + kPhaseDuration;
 
@@ -55,13 +60,26 @@ std::pair<DiskRange, uint64_t> add_filler_volumes(ClusterRun& run, const BenchOp
   return {{0, shape.disk_count + filler_count}, loaded_bytes + filler_count * filler_bytes};
 }
 
+void add_late_write_targets(Report& report, double limit_per_million) {
+  for (const char* phase : {"idle", "storm"}) {
+    report.add_target(fmt::format("{}_late_writes_per_million", phase),
+                      report.get_phase(phase).late_writes_per_million, Bound::kAtMost,
+                      limit_per_million);
+  }
+}
+
+void add_double_load_targets(Report& report) {
+  report.add_target("idle_write_p99_ms", report.get_phase("idle").writes.p99, Bound::kAtMost,
+                    0.7 * kPreviousDoubleLoadIdleP99Milliseconds);
+  report.add_target("rebuild_write_p99_ms", report.get_phase("rebuild").writes.p99, Bound::kAtMost,
+                    0.7 * kPreviousDoubleLoadRebuildP99Milliseconds);
+  add_late_write_targets(report, 10);
+}
+
 void add_tail_targets(Report& report) {
   const PhaseSummary idle = report.get_phase("idle");
   const PhaseSummary storm = report.get_phase("storm");
-  for (const PhaseSummary& phase : {idle, storm}) {
-    report.add_target(phase.name + "_late_writes_per_million", phase.late_writes_per_million,
-                      Bound::kAtMost, 1);
-  }
+  add_late_write_targets(report, 1);
   report.add_target("storm_write_p9999_ms", storm.writes.p9999, Bound::kAtMost, 5);
   report.add_target("worst_second_to_idle_write_p99_ratio",
                     storm.worst_second_write_p99 / idle.writes.p99, Bound::kAtMost, 2.5);
@@ -79,7 +97,10 @@ void add_storm_targets(Report& report, const BenchOptions& options, const Rebuil
   report.add_target("storm_to_idle_read_p99_ratio",
                     report.get_phase("storm").reads.p99 / report.get_phase("idle").reads.p99,
                     Bound::kAtMost, 1.25);
-  report.add_target("rebuild_seconds", rebuild.seconds, Bound::kAtMost, 15);
+  report.add_target("rebuild_seconds", rebuild.seconds, Bound::kAtMost,
+                    kPreviousRebuildSeconds / 2);
+  report.add_target("rebuild_write_p99_ms", report.get_phase("rebuild").writes.p99, Bound::kAtMost,
+                    kPreviousRebuildP99Milliseconds);
   report.add_target("rebuild_mb_per_second_per_survivor", rebuild.survivor_megabytes_per_second,
                     Bound::kAtLeast, 35);
   add_tail_targets(report);
@@ -124,6 +145,9 @@ void run_storm(Report& report, const BenchOptions& options) {
                       Bound::kAtMost, 20);
   } else {
     add_write_p99_target(report, "storm", "idle", 1.5);
+    if (options.load_factor == 2) {
+      add_double_load_targets(report);
+    }
   }
   add_p5_targets(report, "idle");
   add_p5_targets(report, "quiet");

@@ -1,6 +1,8 @@
 #include "bench_cli/bench_command.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <fstream>
 #include <memory>
@@ -42,6 +44,16 @@ CLI::Validator make_range_validator(double minimum, double maximum) {
                        : fmt::format("{} is not between {} and {}", text, minimum, maximum);
           },
           fmt::format("in [{}, {}]", minimum, maximum)};
+}
+
+double parse_loss(const std::string& text) {
+  absl::string_view number = text;
+  double percent = -1;
+  if (absl::ConsumeSuffix(&number, "%") && absl::SimpleAtod(number, &percent) && percent >= 0 &&
+      percent <= 10) {
+    return percent / 100;
+  }
+  throw CLI::ValidationError("--loss", fmt::format("expected 0% to 10%, got \"{}\"", text));
 }
 
 Result<> run_benchmark(const CommandContext& context, const BenchArguments& arguments,
@@ -112,7 +124,8 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
       ->type_name("DIR");
   command.add_option("--log-directory", options.log_directory, "Keep the daemons' logs here")
       ->type_name("DIR");
-  command.add_option("--seed", options.seed, "Seed of arrivals and offsets")->capture_default_str();
+  command.add_option("--seed", options.seed, "Seed of arrivals, offsets and faults")
+      ->capture_default_str();
   command.add_option("--threads", options.thread_count, "Threads of the load generator")
       ->check(CLI::Range(1, 256));
   command
@@ -141,9 +154,12 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
                   "Only stop and restart one of three racks, with 400 hosts")
         ->excludes("--nights");
   } else {  // Its emulated hosts have no credentials.
+    command.add_flag("--encrypt", options.is_encrypted, "Encrypt the volumes");
+  }
+  // The rough scenario's addresses need TLS, and its discards need NBD.
+  if (scenario.run != bench::run_control_plane && scenario.run != bench::run_rough) {
     command.add_flag("--vhost-user", options.uses_vhost_user,
                      "Connect the volumes through vhost-user instead of NBD");
-    command.add_flag("--encrypt", options.is_encrypted, "Encrypt the volumes");
     command.add_flag("--tls,!--no-tls", options.has_tls,
                      "Use mutual TLS between the daemons (default: on)");
   }
@@ -154,6 +170,18 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
         .add_flag("--second-failure", options.has_second_failure,
                   "Stop another node for good 2 s after the first")
         ->excludes("--pause-second-node");
+  }
+  if (scenario.run == bench::run_rough) {
+    command
+        .add_option_function<std::string>(
+            "--loss",
+            [&options](const std::string& text) { options.loss_probability = parse_loss(text); },
+            "Lose this share of the packets, such as 1%, and add no other fault to the storm")
+        ->type_name("PERCENT");
+    command
+        .add_option("--congestion-control", options.congestion_control,
+                    "TCP's algorithm (default: the kernel's)")
+        ->type_name("NAME");
   }
   if (scenario.run == bench::run_overload) {
     command
@@ -167,7 +195,8 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
         "Skip the separate clusters that some targets compare with");
   }
   if (scenario.run == bench::run_storm || scenario.run == bench::run_aged ||
-      scenario.run == bench::run_rack || scenario.run == bench::run_reload) {
+      scenario.run == bench::run_rack || scenario.run == bench::run_reload ||
+      scenario.run == bench::run_rough) {
     command.add_flag_callback(
         "--no-pinning", [&options] { options.pins_daemons = false; },
         "Let nodes and gateways share all CPUs with the other processes");

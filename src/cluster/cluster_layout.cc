@@ -100,6 +100,7 @@ Result<ClusterLayout> ClusterLayout::create_layout(const std::filesystem::path& 
   merge_settings(options, manifest);
   ClusterLayout layout(directory, manifest);
   layout.program_path_ = options.program_path.value_or(get_main_program_path());
+  layout.hosts_ = options.hosts;
   return check_manifest(manifest).and_then([&] { return layout.choose_addresses(); }).map([&] {
     return layout;
   });
@@ -155,6 +156,7 @@ Result<> ClusterLayout::choose_addresses() {
   for (int attempt = 0; attempt < kMaxAddressAttemptCount; ++attempt) {
     manifest_.host = fmt::format("127.{}.{}.{}", 1 + random.draw_below(254), random.draw_below(256),
                                  1 + random.draw_below(254));
+    manifest_.host = hosts_ ? hosts_->default_address : manifest_.host;
     manifest_.first_port = kMinFirstPort + random.draw_below(kMaxFirstPort - kMinFirstPort);
     uint32_t free_port_count = 0;
     while (free_port_count < port_count && can_bind(format_address(free_port_count))) {
@@ -195,8 +197,14 @@ Result<ProcessId> ClusterLayout::find_process(const std::string& name) const {
                     directory_.string(), name);
 }
 
-std::string ClusterLayout::format_address(uint32_t port_offset) const {
-  return fmt::format("{}:{}", manifest_.host, manifest_.first_port + port_offset);
+ClusterHosts::Host ClusterLayout::get_host(ProcessId id) const {
+  return hosts_ && hosts_->process_hosts.contains(id.get_name())
+             ? hosts_->process_hosts.at(id.get_name())
+             : ClusterHosts::Host{.address = manifest_.host};
+}
+
+std::string ClusterLayout::format_address(uint32_t port_offset, ProcessId id) const {
+  return fmt::format("{}:{}", get_host(id).address, manifest_.first_port + port_offset);
 }
 
 std::string ClusterLayout::get_address(ProcessId id) const {
@@ -206,7 +214,7 @@ std::string ClusterLayout::get_address(ProcessId id) const {
     case ProcessRole::kManager:
       return format_address(kEtcdPortCount + id.index);
     case ProcessRole::kNode:
-      return format_address(kEtcdPortCount + manifest_.manager_count + id.index);
+      return format_address(kEtcdPortCount + manifest_.manager_count + id.index, id);
     case ProcessRole::kWorker:
       return "";
     default:

@@ -62,6 +62,8 @@ class ClusterLayout {
   std::vector<ProcessId> list_process_ids() const;
   Result<ProcessId> find_process(const std::string& name) const;
 
+  // The namespace's path is empty for a process in the caller's.
+  ClusterHosts::Host get_host(ProcessId id) const;
   // As in class Network. A gateway's address is its NBD socket. A worker has none.
   std::string get_address(ProcessId id) const;
   std::string get_etcd_peer_address() const;
@@ -89,12 +91,13 @@ class ClusterLayout {
   ClusterLayout(std::filesystem::path directory, ClusterManifest manifest)
       : directory_(std::move(directory)), manifest_(std::move(manifest)) {}
 
-  std::string format_address(uint32_t port_offset) const;
+  std::string format_address(uint32_t port_offset, ProcessId id = {}) const;
   Result<> choose_addresses();
 
   std::filesystem::path directory_;
   ClusterManifest manifest_;
   std::string program_path_;
+  std::optional<ClusterHosts> hosts_;
 };
 
 }  // namespace steadydisk

@@ -11,6 +11,17 @@ namespace steadydisk {
 // {{"scrub_interval", "60s"}, {"wait_for_all_copies", "true"}}.
 using SettingOverrides = std::map<std::string, std::string>;
 
+// Replaces loopback with network namespaces, which needs TLS. The caller connects them.
+struct ClusterHosts {
+  struct Host {
+    std::string address;
+    std::string namespace_path;
+  };
+
+  std::string default_address;                // In the caller's namespace.
+  std::map<std::string, Host> process_hosts;  // By process name. Others use the default.
+};
+
 // The shape of a local cluster. When a cluster is resumed, an unset field keeps its value and a
 // different value is an error.
 struct ClusterOptions {
@@ -31,6 +42,8 @@ struct ClusterOptions {
   bool is_control_plane_only = false;
   // The binary of the daemons, by default this program's. It is not saved.
   std::optional<std::string> program_path;
+  // Only for a new cluster. It is not saved.
+  std::optional<ClusterHosts> hosts;
 };
 
 }  // namespace steadydisk

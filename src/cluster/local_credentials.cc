@@ -18,8 +18,9 @@ Result<> prepare_credentials(const ClusterLayout& layout) {
                         : tls::create_authority(authority);
   std::vector<tls::CredentialRequest> requests = {{PeerRole::kAdmin, "admin"}};
   for (const ProcessId id : layout.list_process_ids()) {
-    requests.push_back(
-        {tls::parse_role(id.get_role_name()).value(), id.get_name(), {layout.get_manifest().host}});
+    requests.push_back({tls::parse_role(id.get_role_name()).value(),
+                        id.get_name(),
+                        {layout.get_host(id).address}});
   }
   for (const tls::CredentialRequest& request : requests) {
     const std::filesystem::path directory = layout.get_tls_directory(request.name);

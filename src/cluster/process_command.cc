@@ -131,6 +131,9 @@ Result<std::vector<std::string>> prepare_command(const ClusterLayout& layout, Pr
       layout.get_manifest().node_count > kMaxNormalPriorityNodeCount) {
     command.insert(command.begin(), {"nice", "-n", "19"});
   }
+  if (const std::string path = layout.get_host(id).namespace_path; !path.empty()) {
+    command.insert(command.begin(), {"nsenter", "--net=" + path});
+  }
   return write_config(config_path, make_daemon_config(layout, id),
                       layout.get_tls_directory(id.get_name()))
       .map([&] { return command; });

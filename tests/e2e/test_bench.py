@@ -12,7 +12,7 @@ from xml.etree import ElementTree
 
 import pytest
 
-from support.cluster import BINARY, OLD_BINARY, Cluster
+from support.cluster import BINARY, OLD_BINARY, Cluster, wait_until
 
 MERGE_TOOL = Path(__file__).parents[2] / "tools/merge_load_reports.py"
 IMAGE_BYTES = 8 << 20
@@ -61,7 +61,7 @@ def assert_cluster_removed(directory):
 @pytest.mark.parametrize("arguments, expected_phase, has_snapshots", [
     (["storm"], "rebuild", True),
     (["storm-disk", "--victim", "slow", "--pause-second-node"], "rebuild", True),
-    (["failover"], "hang", False),
+    (["failover"], "after_pauses", False),
     (["snapshots"], "read_oldest_snapshot", True),
     (["aged"], "rebuild", True),
     (["commit"], "rebuild", True),
@@ -150,6 +150,42 @@ def test_interrupt_removes_the_cluster(directory):
         bench.send_signal(signal.SIGINT)
         report = read_report(bench, expected_status=1)
     assert report["correctness"]["failures"][0] == "interrupted by a signal"
+    assert_cluster_removed(directory)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+@pytest.mark.parametrize("arguments, loss_percent, fault_kinds", [
+    ([], 0.1, {"pause", "stall", "black_hole", "discard", "failure"}),
+    (["--loss", "1%", "--program", OLD_BINARY], 1, {"failure"}),
+], ids=["all_faults", "loss"])
+def test_rough_injects_its_faults(
+        directory: Path, arguments: list[str], loss_percent: float, fault_kinds: set[str]) -> None:
+    with start_bench("rough", *arguments, "--scale", "0.02", "--directory", directory) as bench:
+        report = read_report(bench, expected_status=0)
+    measurements, details = report["measurements"], report["details"]
+    assert report["correctness"]["verified_snapshot_bytes"] > 0
+    assert measurements["lost_packet_percent"] == pytest.approx(loss_percent, rel=0.4)
+    assert {fault["kind"] for fault in details["faults"]} == fault_kinds
+    assert report["phases"]["total"]["late_write_count"] == sum(
+        count for name, count in measurements.items() if name.startswith("late_writes_in_"))
+    assert_cluster_removed(directory)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+def test_killed_benchmark_leaves_no_cluster(directory: Path) -> None:
+    with start_bench("rough", "--scale", "0.01", "--directory", directory) as bench:
+        wait_for_step(bench, "storm")
+        bench.kill()
+    wait_until(lambda: subprocess.run(["pgrep", "-f", str(directory)]).returncode == 1,
+               "the cluster and its cleanup process have exited")
+    assert_cluster_removed(directory)
+
+
+def test_rough_names_what_it_needs(directory: Path) -> None:
+    result = subprocess.run([BINARY, "bench", "rough", "--directory", directory],
+                            env={"PATH": str(directory)}, capture_output=True, text=True)
+    assert result.returncode == 1
+    assert "needs root, the programs ip (iproute2), nft (nftables)" in result.stderr
     assert_cluster_removed(directory)
 
 

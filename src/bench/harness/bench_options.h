@@ -22,7 +22,9 @@ struct BenchOptions {
   std::optional<uint32_t> thread_count;             // Of the load generator.
   std::optional<uint32_t> night_count;              // Of snapshots, in the control-plane scenario.
   std::map<std::string, std::string> peer_drivers;  // By peer name, in the speed scenario.
-  double load_factor = 1;  // Multiplies the request rate, in the storm scenario.
+  double load_factor = 1;                  // Multiplies the request rate, in the storm scenario.
+  std::optional<double> loss_probability;  // Replaces all faults of the rough scenario.
+  std::optional<std::string> congestion_control;  // Of TCP, in the rough scenario.
   bool has_tls = true;
   bool is_encrypted = false;
   bool uses_vhost_user = false;  // Snapshots always use NBD.

@@ -36,6 +36,20 @@ double StatusHistory::get_nonzero_seconds(Counter counter, Interval interval) co
   return to_seconds(total);
 }
 
+double StatusHistory::get_longest_nonzero_seconds(Counter counter, Interval interval) const {
+  Duration longest{};
+  Instant start_time = interval.start;
+  for (size_t index = 0; index + 1 < samples_.size(); ++index) {
+    const Instant next_time = samples_[index + 1].time;
+    if (samples_[index].*counter > 0) {
+      longest = std::max(longest, std::min(next_time, interval.end) - start_time);
+    } else {
+      start_time = std::max(start_time, next_time);
+    }
+  }
+  return to_seconds(longest);
+}
+
 std::optional<Interval> StatusHistory::find_degraded_interval(Instant fault_time) const {
   // Lagging members also degrade groups briefly, which must not pass for the rebuild.
   const auto first = std::find_if(

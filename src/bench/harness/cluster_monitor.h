@@ -45,6 +45,8 @@ class StatusHistory {
   double get_value(Counter counter, Instant time) const;
   double get_increase(Counter counter, Interval interval) const;
   double get_nonzero_seconds(Counter counter, Interval interval) const;
+  // The longest part of `interval` in which every sample of `counter` is above zero.
+  double get_longest_nonzero_seconds(Counter counter, Interval interval) const;
   // From the first sample after `fault_time` in which a node is down, until no group is degraded.
   std::optional<Interval> find_degraded_interval(Instant fault_time) const;
 

@@ -128,6 +128,9 @@ void ClusterRun::start_cluster() {
     return;
   }
   directory_ = *directory;
+  if (!check_result(cleanup_process_.emplace(directory_).get_pid())) {
+    return;
+  }
   begin_step(fmt::format("starting {} nodes with profile {} in {}", shape_.node_count,
                          shape_.device_profile, directory_.string()));
   auto cluster =
@@ -142,7 +145,8 @@ void ClusterRun::start_cluster() {
                                                .node_settings = shape_.node_settings,
                                                .gateway_settings = options_.gateway_settings,
                                                .manager_settings = options_.manager_settings,
-                                               .program_path = options_.program_path});
+                                               .program_path = options_.program_path,
+                                               .hosts = shape_.hosts});
   if (!check_result(cluster)) {
     return;
   }
@@ -159,6 +163,7 @@ void ClusterRun::destroy_cluster() {
   monitor_.reset();
   cluster_.reset();
   remove_cluster(report_, options_, std::exchange(directory_, {}));
+  cleanup_process_.reset();
   requests_.clear();
 }
 

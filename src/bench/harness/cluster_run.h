@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/harness/cleanup_process.h"
 #include "bench/harness/cluster_monitor.h"
 #include "bench/harness/cluster_shape.h"
 #include "bench/harness/load_run.h"
@@ -35,6 +36,8 @@ class ClusterRun : public LoadRun {
   ClientConfig get_client_config() const {
     return cluster_ ? cluster_->get_client_config() : ClientConfig();
   }
+  // The cluster must have started. Any thread may use it until finish_run().
+  const LocalCluster& get_cluster() const { return cluster_.value(); }
   const std::filesystem::path& get_directory() const { return directory_; }
   StatusSample get_latest_sample() const;
   proto::ClusterStatus get_latest_status() const;
@@ -100,6 +103,7 @@ class ClusterRun : public LoadRun {
   const BenchOptions& options_;
   ClusterShape shape_;
   std::filesystem::path directory_;
+  std::optional<CleanupProcess> cleanup_process_;
   std::optional<LocalCluster> cluster_;
   std::optional<ClusterMonitor> monitor_;
   std::vector<PendingRequest> requests_;  // Joined after the cluster has stopped.

@@ -10,6 +10,7 @@ namespace steadydisk::bench {
 
 inline constexpr uint64_t kMiB = uint64_t{1} << 20;
 inline constexpr uint64_t kGiB = uint64_t{1} << 30;
+inline constexpr Duration kPhaseDuration = 30s;
 
 struct ClusterShape {
   uint32_t node_count = 0;
@@ -27,6 +28,8 @@ struct ClusterShape {
   uint32_t unit_bytes = 4096;
   uint32_t thread_count = 4;  // Of the load generator.
   SettingOverrides node_settings;
+  Duration phase_duration = kPhaseDuration;  // Of a storm's phases. scale_shape() keeps it.
+  std::optional<ClusterHosts> hosts;
 
   OpenLoopTraffic get_default_traffic() const { return {.requests_per_second = iops}; }
 };

@@ -115,11 +115,13 @@ void Disk::handle_reply(uint64_t cookie, int error_number, std::span<const std::
     ++correctness.io_error_count;
     correctness.add_failure(
         fmt::format("{}: a {} at offset={} failed: {}", transport_->get_uri(),
-                    request.operation == Operation::kRead ? "read" : "write or flush",
+                    request.operation == Operation::kRead ? "read" : "write, discard or flush",
                     request.offset, std::strerror(error_number)));
   } else if (request.operation == Operation::kWrite) {
     model_->acknowledge_write(request.version, request.offset, request.size_bytes);
     activity.write_latencies.record(now - request.intended_time);
+  } else if (request.operation == Operation::kDiscard) {
+    model_->acknowledge_discard(request.offset, request.size_bytes);
   } else if (request.operation == Operation::kRead) {
     const auto result = model_->verify_data(request.offset, data,
                                             snapshot_bounds_ ? *snapshot_bounds_ : request.bounds);
@@ -131,7 +133,7 @@ void Disk::handle_reply(uint64_t cookie, int error_number, std::span<const std::
     }
   }
   ++activity.request_count;
-  activity.transferred_bytes += request.size_bytes;
+  activity.transferred_bytes += request.operation == Operation::kDiscard ? 0 : request.size_bytes;
   record_sample(request, now);
   request.owner->handle_completion(request, now);
 }

@@ -87,6 +87,11 @@ void DiskModel::acknowledge_write(Version version, uint64_t offset, uint64_t siz
   }
 }
 
+void DiskModel::acknowledge_discard(uint64_t offset, uint64_t size_bytes) {
+  discard_versions_.push_back(begin_write(offset, {}));
+  acknowledge_write(discard_versions_.back(), offset, size_bytes);
+}
+
 VersionBounds DiskModel::compute_snapshot_bounds(WallTime request_time,
                                                  WallTime acknowledgement_time) const {
   VersionBounds bounds{.ceiling = get_last_version()};
@@ -132,6 +137,9 @@ Result<> DiskModel::verify_unit(uint64_t unit, const std::byte* data,
   if (difference != 0 || version > get_last_version()) {
     const bool is_zero =
         std::all_of(data, data + unit_bytes_, [](std::byte byte) { return byte == std::byte{}; });
+    if (is_zero && std::ranges::binary_search(discard_versions_, floor)) {
+      return {};
+    }
     return make_error(ErrorCode::kCorruption, "{} data at offset={}: expected version={}",
                       is_zero ? "zeroed" : "corrupt", offset, floor);
   }

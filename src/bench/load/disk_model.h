@@ -58,6 +58,9 @@ class DiskModel {
   // Fills `data`. A write that is never acknowledged may take effect at any later time.
   Version begin_write(uint64_t offset, std::span<std::byte> data);
   void acknowledge_write(Version version, uint64_t offset, uint64_t size_bytes);
+  // The range must now read as zeros. No other request may have overlapped the discard, and the
+  // model must have no log.
+  void acknowledge_discard(uint64_t offset, uint64_t size_bytes);
 
   // Call it before the read or the snapshot request is sent.
   VersionBounds capture_bounds(uint64_t offset, uint64_t size_bytes) const;
@@ -77,7 +80,8 @@ class DiskModel {
   std::vector<Version> floors_;
   // By version: the last version that was issued before its acknowledgement.
   std::deque<Version> last_concurrent_versions_{0};
-  std::unique_ptr<WriteLog> log_;  // May be null.
+  std::vector<Version> discard_versions_;  // Ascending.
+  std::unique_ptr<WriteLog> log_;          // May be null.
 };
 
 }  // namespace steadydisk::bench

@@ -39,6 +39,17 @@ class DiskModelTest : public testing::Test {
   DiskModel model_{7, 2 * kUnitBytes, kUnitBytes};
 };
 
+TEST_F(DiskModelTest, ZerosAreLegalOnlyBetweenADiscardAndTheNextWrite) {
+  const Write zeros;
+  const Write old_write = complete_write();
+  EXPECT_THAT(check_read_data(zeros, capture_bounds()), HasSubstr("zeroed"));
+  model_.acknowledge_discard(0, kUnitBytes);
+  EXPECT_EQ(check_read_data(zeros, capture_bounds()), "legal");
+  EXPECT_THAT(check_read_data(old_write, capture_bounds()), HasSubstr("stale"));
+  complete_write();
+  EXPECT_THAT(check_read_data(zeros, capture_bounds()), HasSubstr("zeroed"));
+}
+
 TEST_F(DiskModelTest, RejectsAFlippedBitInAnyByte) {
   Write write = complete_write();
   EXPECT_EQ(check_read_data(write, capture_bounds()), "legal");

@@ -20,6 +20,8 @@ nbd::Command get_command(Operation operation) {
       return nbd::Command::kRead;
     case Operation::kWrite:
       return nbd::Command::kWrite;
+    case Operation::kDiscard:
+      return nbd::Command::kTrim;
     default:
       return nbd::Command::kFlush;
   }

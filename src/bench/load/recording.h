@@ -36,8 +36,17 @@ struct DiskRange {
 };
 
 // A commit is a log write and a flush, timed together. A log write of a DatabaseTraffic has two
-// samples: a kWrite timed from its submission, and one of the last two timed from its arrival.
-enum class Operation : uint8_t { kRead, kWrite, kFlush, kCommit, kLogWrite, kLogWriteInCheckpoint };
+// samples: a kWrite timed from its submission, and a kLogWrite or kLogWriteInCheckpoint timed from
+// its arrival.
+enum class Operation : uint8_t {
+  kRead,
+  kWrite,
+  kFlush,
+  kCommit,
+  kLogWrite,
+  kLogWriteInCheckpoint,
+  kDiscard
+};
 
 struct Sample {
   Instant intended_time;

@@ -7,6 +7,7 @@
 
 #include "base/random.h"
 #include "bench/load/database_source.h"
+#include "bench/load/discard_source.h"
 
 namespace steadydisk::bench {
 namespace {
@@ -259,6 +260,9 @@ std::unique_ptr<TrafficSource> make_traffic_source(const TrafficPattern& pattern
   }
   if (const auto* traffic = std::get_if<DatabaseTraffic>(&pattern)) {
     return std::make_unique<DatabaseSource>(*traffic, disks, seed);
+  }
+  if (const auto* traffic = std::get_if<DiscardTraffic>(&pattern)) {
+    return make_discard_source(*traffic, disks, range, seed);
   }
   return std::make_unique<ClosedLoopSource>(std::get<ClosedLoopTraffic>(pattern), std::move(disks),
                                             seed);

@@ -59,8 +59,16 @@ struct DatabaseTraffic {
   uint64_t checkpoint_bytes = 16 << 20;
 };
 
-using TrafficPattern =
-    std::variant<OpenLoopTraffic, ClosedLoopTraffic, CommitTraffic, DatabaseTraffic>;
+// At a random time in each `interval`, the next disk is discarded whole. It is then rewritten in
+// order with requests of 1 MiB, until its end or its next discard. Each disk is below 4 GiB, has no
+// other traffic and no verified snapshot.
+struct DiscardTraffic {
+  Duration interval = 10s;
+  double write_bytes_per_second = 0;
+};
+
+using TrafficPattern = std::variant<OpenLoopTraffic, ClosedLoopTraffic, CommitTraffic,
+                                    DatabaseTraffic, DiscardTraffic>;
 
 // One thread's part of a traffic pattern.
 class TrafficSource : public RequestOwner {

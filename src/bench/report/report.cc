@@ -140,6 +140,7 @@ Json encode_phase(const Report& report, const PhaseSummary& phase) {
           {"late_disk_seconds_percent", phase.late_disk_seconds_percent},
           {"late_write_count", phase.late_write_count},
           {"late_writes_per_million", phase.late_writes_per_million},
+          {"late_reads_per_million", phase.late_reads_per_million},
           {"worst_second_write_p99_ms", phase.worst_second_write_p99},
           {"device_bytes_per_client_byte", phase.device_bytes_per_client_byte},
           {"busy_cores", phase.busy_cores},

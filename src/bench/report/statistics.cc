@@ -53,6 +53,7 @@ PhaseSummary summarize_phase(std::string name, std::span<const Sample> samples, 
                        .writes = summarize_latencies(samples, disks, Operation::kWrite),
                        .reads = summarize_latencies(samples, disks, Operation::kRead),
                        .commits = summarize_latencies(samples, disks, Operation::kCommit)};
+  uint64_t late_read_count = 0;
   std::vector<float> send_lags;
   std::vector<std::vector<float>> disk_latencies(disks.count);
   std::set<std::pair<uint32_t, int64_t>> late_disk_seconds;
@@ -66,6 +67,7 @@ PhaseSummary summarize_phase(std::string name, std::span<const Sample> samples, 
     send_lags.push_back(sample.send_lag_ms);
     if (sample.operation == Operation::kRead) {
       summary.read_bytes += sample.size_bytes;
+      late_read_count += sample.latency_ms > kLateWriteMilliseconds ? 1 : 0;
     } else if (sample.operation == Operation::kWrite) {
       summary.written_bytes += sample.size_bytes;
       disk_latencies[sample.disk_index - disks.first_index].push_back(sample.latency_ms);
@@ -84,6 +86,9 @@ PhaseSummary summarize_phase(std::string name, std::span<const Sample> samples, 
     summary.late_disk_seconds_percent =
         100.0 * late_disk_seconds.size() / static_cast<double>(disks.count * second_count);
     summary.late_writes_per_million = 1e6 * summary.late_write_count / summary.writes.count;
+  }
+  if (summary.reads.count > 0) {
+    summary.late_reads_per_million = 1e6 * late_read_count / summary.reads.count;
   }
   for (std::vector<float>& latencies : second_latencies) {
     summary.worst_second_write_p99 =

@@ -56,6 +56,7 @@ struct PhaseSummary {
   double late_disk_seconds_percent = kNotMeasured;
   uint64_t late_write_count = 0;  // Slower than 10 ms, as the clients saw them.
   double late_writes_per_million = kNotMeasured;
+  double late_reads_per_million = kNotMeasured;
   double worst_second_write_p99 = kNotMeasured;
   double device_bytes_per_client_byte = kNotMeasured;  // Both written.
   // Of the whole machine. Stolen cores were runnable, but withheld by the hypervisor.
