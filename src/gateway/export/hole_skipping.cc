@@ -42,7 +42,7 @@ bool RequestQueue::should_query_holes(const Request& request) const {
 // Otherwise a whole window of trims would precede the answer. Later queries hold no trim.
 void RequestQueue::hold_for_hole_query(std::list<Request>::iterator zeroing) {
   held_writes_.push_back(zeroing);
-  hole_query_timer_.start(kMaxHoldTime, [this] { dispatch_pieces(flows_[kWriteFlow]); });
+  hole_query_timer_.start(kMaxHoldTime, [this] { dispatch_pieces(flows_[kZeroingFlow]); });
   query_holes(*zeroing);
 }
 
@@ -60,7 +60,7 @@ void RequestQueue::query_holes(Request& zeroing) {
                                                  .on_done = VolumeRequest::QueryCallback(
                                                      [this](const Result<Volume::Changes>& answer) {
                                                        skip_holes(answer);
-                                                       dispatch_pieces(flows_[kWriteFlow]);
+                                                       dispatch_pieces(flows_[kZeroingFlow]);
                                                      }),
                                                  .kind = ReadRequest::Kind::kChanges,
                                                  .is_background = true,

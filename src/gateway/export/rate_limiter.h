@@ -24,6 +24,7 @@ class RateLimiter {
     ready_time_ = std::max(ready_time_, now - kBurstDuration) +
                   Duration(rate_ > 0 ? std::llround(count / rate_ * 1e9) : 0);
   }
+  void forgive_debt(Instant now) { ready_time_ = std::min(ready_time_, now); }
 
  private:
   // An idle volume saves the tokens of this period, so a load below its limit rarely waits.

@@ -32,7 +32,14 @@ uint32_t find_next_group(const VolumeRequest& request) {
 
 size_t get_next_span_cost(const VolumeRequest& request) {
   const Interval span = request.get_next_span();
-  return get_transfer_cost(request.transfers_data() ? span.end - span.begin : 0);
+  if (request.transfers_data()) {
+    return get_transfer_cost(span.end - span.begin);
+  }
+  size_t cost = 0;
+  for (const GroupRange& piece : request.list_pieces(span)) {
+    cost += get_transfer_cost(request.get_charged_bytes(piece.bytes.size));
+  }
+  return cost;
 }
 
 }  // namespace
@@ -49,7 +56,8 @@ RequestQueue::RequestQueue(GatewayContext& context,
       on_fenced_(std::move(on_fenced)),
       throttle_timer_(context.pool.get_runtime().loop),
       flows_{Flow(*this, kQueuedWriteCost), Flow(*this, kQueuedWriteCost),
-             Flow(*this, kQueuedReadCost), Flow(*this, 0, kBackgroundLimit)} {}
+             Flow(*this, kQueuedWriteCost), Flow(*this, kQueuedReadCost),
+             Flow(*this, 0, kBackgroundLimit)} {}
 
 void RequestQueue::submit(VolumeRequest&& volume_request) {
   const auto request = requests_.insert(requests_.end(), Request{std::move(volume_request)});
@@ -61,6 +69,7 @@ void RequestQueue::submit(VolumeRequest&& volume_request) {
     requests_.pop_back();
     return;
   }
+  request->is_append = !request->data.empty() && append_detector_.detect_append(request->unsplit);
   if (standby_) {
     request->barrier_round = standby_->barrier_round + 1;
     if (request->is_write()) {
@@ -75,10 +84,8 @@ void RequestQueue::submit(VolumeRequest&& volume_request) {
 }
 
 void RequestQueue::set_limits(uint64_t iops, uint64_t bytes_per_second) {
-  const Instant now = context_.pool.get_time();
-  iops_limiter_.set_rate(iops, now);
-  bandwidth_limiter_.set_rate(bytes_per_second, now);
-  admit_requests();
+  throttle_.set_limits(iops, bytes_per_second, context_.pool.get_time());
+  release_throttled_requests();
 }
 
 void RequestQueue::admit_requests() {
@@ -89,20 +96,36 @@ void RequestQueue::admit_requests() {
       start_barrier_round();
       return;
     }
-    const Instant now = context_.pool.get_time();
-    const Instant ready_time =
-        std::max(iops_limiter_.get_ready_time(), bandwidth_limiter_.get_ready_time());
-    if (ready_time > now) {
-      count_rare_path<"gateway.request_throttled">();
-      throttle_timer_.start(ready_time - now, [this] { admit_requests(); });
-      return;
-    }
     unadmitted_requests_.pop_front();
-    iops_limiter_.charge_tokens(1, now);
-    if (request->transfers_data()) {
-      bandwidth_limiter_.charge_tokens(request->end_offset - request->offset, now);
-    }
-    admit_request(request, now);
+    throttle_request(request);
+  }
+}
+
+void RequestQueue::throttle_request(std::list<Request>::iterator request) {
+  if (!throttle_.is_active()) {
+    admit_request(request, context_.pool.get_time());
+    return;
+  }
+  const uint64_t data_bytes = request->get_data_bytes();
+  if (request->is_write()) {
+    throttle_.add_request(request->is_append ? ThrottleClass::kAppend : ThrottleClass::kWrite,
+                          {request, data_bytes, request->unsplit});
+  } else {
+    const bool is_large = request->is_background || data_bytes > kMaxPieceBytes;
+    throttle_.add_request(is_large ? ThrottleClass::kLargeRead : ThrottleClass::kSmallRead,
+                          {request, data_bytes});
+  }
+  release_throttled_requests();
+}
+
+void RequestQueue::release_throttled_requests() {
+  const Instant now = context_.pool.get_time();
+  while (const auto request = throttle_.take_request(now)) {
+    admit_request(*request, now);
+  }
+  if (const Instant ready_time = throttle_.get_ready_time(); ready_time != Instant::max()) {
+    count_rare_path<"gateway.request_throttled">();
+    throttle_timer_.start(ready_time - now, [this] { release_throttled_requests(); });
   }
 }
 
@@ -158,27 +181,23 @@ void RequestQueue::request_promotion() {
   }
 }
 
-bool RequestQueue::overlaps_flow(const Request& write, FlowIndex index) const {
-  return std::ranges::any_of(flows_[index].waiting, [&](const WaitingRequest& earlier) {
-    return earlier.request->overlaps(write);
-  });
-}
-
-std::optional<RequestQueue::FlowIndex> RequestQueue::select_flow(const Request& request) {
+// A flow orders a write after the earlier ones in that flow.
+std::optional<RequestQueue::FlowIndex> RequestQueue::select_flow(const Request& request) const {
   if (!request.is_write()) {
     return request.is_background ? kBackgroundFlow : kReadFlow;
   }
-  const bool overlaps_write = overlaps_flow(request, kWriteFlow);
-  const bool overlaps_append = overlaps_flow(request, kAppendFlow);
-  if ((overlaps_write && overlaps_append) ||
-      std::ranges::any_of(held_writes_, [&](auto held) { return held->overlaps(request); })) {
-    return std::nullopt;
+  std::optional<FlowIndex> overlapped_index;
+  for (const FlowIndex index : {kAppendFlow, kWriteFlow, kZeroingFlow}) {
+    const bool overlaps = std::ranges::any_of(
+        flows_[index].waiting,
+        [&](const WaitingRequest& earlier) { return earlier.request->overlaps(request); });
+    if (overlaps && std::exchange(overlapped_index, index)) {
+      return std::nullopt;
+    }
   }
-  if (overlaps_write || overlaps_append) {
-    return overlaps_write ? kWriteFlow : kAppendFlow;
-  }
-  return !request.data.empty() && append_detector_.detect_append(request.unsplit) ? kAppendFlow
-                                                                                  : kWriteFlow;
+  return overlapped_index.value_or(request.is_append            ? kAppendFlow
+                                   : request.is_large_zeroing() ? kZeroingFlow
+                                                                : kWriteFlow);
 }
 
 void RequestQueue::enqueue_request(std::list<Request>::iterator request, Flow& flow) {
@@ -190,11 +209,14 @@ void RequestQueue::enqueue_request(std::list<Request>::iterator request, Flow& f
 
 void RequestQueue::admit_request(std::list<Request>::iterator request, Instant now) {
   request->times.release_time = now;
+  const bool follows_held_write =
+      request->is_write() &&
+      std::ranges::any_of(held_writes_, [&](auto held) { return held->overlaps(*request); });
   if (should_query_holes(*request)) {
     hold_for_hole_query(request);
-  } else if (const std::optional<FlowIndex> index = select_flow(*request)) {
+  } else if (const auto index = follows_held_write ? std::nullopt : select_flow(*request)) {
     Flow& flow = flows_[*index];
-    const size_t cost = get_transfer_cost(request->get_data_bytes());
+    const size_t cost = get_transfer_cost(request->get_charged_bytes());
     // A closed loop's requests all collect in its slower flow. The other is no base load either.
     const bool follows_excess =
         *index != kAppendFlow &&
@@ -316,12 +338,15 @@ bool RequestQueue::overlaps_earlier_write(
 
 void RequestQueue::dispatch_pieces(Flow& flow) {
   fill_window(flow);
-  // The write flow orders a write after the earlier ones in that flow.
-  while (!held_writes_.empty() && !overlaps_flow(*held_writes_.front(), kAppendFlow) &&
+  while (!held_writes_.empty() &&
          !(held_writes_.front()->awaits_hole_query && hole_query_timer_.is_pending())) {
-    enqueue_request(held_writes_.front(), flows_[kWriteFlow]);
+    const std::optional<FlowIndex> index = select_flow(*held_writes_.front());
+    if (!index) {
+      return;
+    }
+    enqueue_request(held_writes_.front(), flows_[*index]);
     held_writes_.pop_front();
-    fill_window(flows_[kWriteFlow]);
+    fill_window(flows_[*index]);
   }
 }
 
@@ -357,8 +382,8 @@ void RequestQueue::fill_window(Flow& flow) {
       return;
     }
     const WaitingRequest first = *waiting;
-    start_span(flow, waiting, cost);
-    if (flow.member.needs_turn()) {
+    start_span(flow, waiting);
+    if (flow.member.needs_turn() && cost < context_.shared_window.get_batch_cost()) {
       cost +=
           start_followers(flow, first.group_index, context_.shared_window.get_batch_cost() - cost);
     }
@@ -382,9 +407,8 @@ size_t RequestQueue::start_followers(Flow& flow, uint32_t group_index, size_t ma
     if (waiting->group_index == group_index &&
         total_cost + get_transfer_cost(waiting->size_bytes) <= max_cost &&
         !overlaps_earlier_write(flow, waiting)) {
-      const size_t cost = get_next_span_cost(*waiting->request);
-      start_span(flow, waiting, cost);
-      total_cost += cost;
+      total_cost += get_next_span_cost(*waiting->request);
+      start_span(flow, waiting);
     } else {
       ++index;
     }
@@ -392,8 +416,7 @@ size_t RequestQueue::start_followers(Flow& flow, uint32_t group_index, size_t ma
   return total_cost;
 }
 
-void RequestQueue::start_span(Flow& flow, const std::deque<WaitingRequest>::iterator& waiting,
-                              size_t cost) {
+void RequestQueue::start_span(Flow& flow, const std::deque<WaitingRequest>::iterator& waiting) {
   const auto request = waiting->request;
   const Interval bytes = request->get_next_span();
   request->remove_span(bytes);
@@ -404,13 +427,14 @@ void RequestQueue::start_span(Flow& flow, const std::deque<WaitingRequest>::iter
     waiting->turn = get_turn(*request, waiting->group_index);
   }
   for (const GroupRange& range : request->list_pieces(bytes)) {
-    start_piece(request, range, bytes.begin, cost);
+    start_piece(request, range, bytes.begin);
   }
 }
 
 void RequestQueue::start_piece(std::list<Request>::iterator request, const GroupRange& group_range,
-                               uint64_t offset, size_t cost) {
+                               uint64_t offset) {
   const auto& [group_index, range] = group_range;
+  const size_t cost = get_transfer_cost(request->get_charged_bytes(range.size));
   const auto piece = request->pieces.emplace(request->pieces.end());
   piece->request = request;
   piece->group = groups_[group_index].get();
@@ -461,7 +485,7 @@ void RequestQueue::record_latency(Piece& piece, BaseLatency& base_latency, Durat
       request.flow == &flows_[kAppendFlow] ? 0 : context_.limited_flows.get_rate(now);
   DispatchWindow::Sample sample{
       .cost = piece.cost,
-      .request_bytes = request.get_data_bytes(),
+      .request_bytes = request.get_charged_bytes(),
       .latency = latency,
       .base_latency = base_latency.record_latency(latency, now),
       .tolerated_delay = context_.pool.get_contention().get_tolerated_delay(now),
@@ -556,6 +580,7 @@ void RequestQueue::stop_splitting(std::list<Request>::iterator request) {
   request->unsplit = {};
   if (request->flow == nullptr) {
     std::erase(unadmitted_requests_, request);
+    throttle_.remove_request(request);
     std::erase(held_writes_, request);
   } else {
     std::deque<WaitingRequest>& waiting = request->flow->waiting;
@@ -597,6 +622,7 @@ void RequestQueue::cancel_requests(const Lifetime& client) {
   for (Flow& flow : flows_) {
     dispatch_pieces(flow);
   }
+  release_throttled_requests();
 }
 
 void RequestQueue::fail_requests(const Error& error) {
@@ -608,6 +634,7 @@ void RequestQueue::fail_requests(const Error& error) {
   standby_.reset();
   on_idle_ = nullptr;
   unadmitted_requests_.clear();
+  throttle_.clear();
   held_writes_.clear();
   for (Flow& flow : flows_) {
     flow.waiting.clear();

@@ -12,12 +12,12 @@
 
 #include "gateway/dispatch/dispatch_window.h"
 #include "gateway/export/append_detector.h"
-#include "gateway/export/rate_limiter.h"
+#include "gateway/export/request_throttle.h"
 #include "gateway/export/volume_request.h"
 
 namespace steadydisk {
 
-// Executes one export's requests. They wait in FIFO order for the volume's IOPS and bandwidth
+// Executes one export's requests. They wait in a RequestThrottle for the volume's
 // limits, and are then split into pieces of one message, as fast as their flow's window allows.
 // Within a flow, smaller requests overtake larger ones, which keep a quarter of the window.
 // A flow that takes turns in the SharedWindow sends a batch to one group in each turn.
@@ -92,8 +92,16 @@ class RequestQueue {
     std::deque<WaitingRequest>::iterator waiting;
     bool is_overtaking;
   };
-  // Each has its own window, so a log write waits for neither a checkpoint nor a scan.
-  enum FlowIndex : uint8_t { kAppendFlow, kWriteFlow, kReadFlow, kBackgroundFlow, kFlowCount };
+  // Each has its own window, so a log write waits for no checkpoint, discard or scan. The
+  // waiting writes of different flows never overlap.
+  enum FlowIndex : uint8_t {
+    kAppendFlow,
+    kWriteFlow,
+    kZeroingFlow,
+    kReadFlow,
+    kBackgroundFlow,
+    kFlowCount
+  };
   struct Flow {
     Flow(RequestQueue& queue, size_t queued_cost,
          size_t initial_limit = DispatchWindow::kBurstLimit)
@@ -119,6 +127,7 @@ class RequestQueue {
     uint64_t barrier_round = 0;  // The first that started after the request arrived.
     Flow* flow = nullptr;        // Null until the admission, and in `held_writes_`.
     size_t piece_count = 0;
+    bool is_append = false;
     bool awaits_hole_query = false;
     std::list<Piece> pieces;
   };
@@ -132,14 +141,15 @@ class RequestQueue {
   };
 
   void admit_requests();
+  void throttle_request(std::list<Request>::iterator request);
+  void release_throttled_requests();
   void start_barrier_round();
   void admit_request(std::list<Request>::iterator request, Instant now);
-  bool overlaps_flow(const Request& write, FlowIndex index) const;
-  // None if every flow would let the request overtake an earlier write to the same bytes.
-  std::optional<FlowIndex> select_flow(const Request& request);
+  // None if every flow would let the request overtake a write to the same bytes in another flow.
+  std::optional<FlowIndex> select_flow(const Request& request) const;
   void enqueue_request(std::list<Request>::iterator request, Flow& flow);
   static Selection select_request(Flow& flow);
-  // Also releases the held writes that no longer overlap a waiting write.
+  // Also releases the held writes for which select_flow() now succeeds.
   void dispatch_pieces(Flow& flow);
   void fill_window(Flow& flow);
   // If false, the flow resumes once it may.
@@ -148,10 +158,10 @@ class RequestQueue {
                                      const std::deque<WaitingRequest>::const_iterator& waiting);
   // Starts waiting requests of one group, within `max_cost`. Returns their cost.
   size_t start_followers(Flow& flow, uint32_t group_index, size_t max_cost);
-  void start_span(Flow& flow, const std::deque<WaitingRequest>::iterator& waiting, size_t cost);
+  void start_span(Flow& flow, const std::deque<WaitingRequest>::iterator& waiting);
   // `offset` is that of the span in the volume.
   void start_piece(std::list<Request>::iterator request, const GroupRange& group_range,
-                   uint64_t offset, size_t cost);
+                   uint64_t offset);
   void record_latency(Piece& piece, BaseLatency& base_latency, Duration latency);
   CompletedRequest describe_completion(const Request& request) const;
   void handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply);
@@ -179,11 +189,11 @@ class RequestQueue {
   Callback<> on_idle_;
   std::optional<Error> failure_;
   std::optional<FailedRequest> last_failed_;
-  RateLimiter iops_limiter_;
-  RateLimiter bandwidth_limiter_;
+  RequestThrottle<std::list<Request>::iterator> throttle_;
   Timer throttle_timer_;
   Timer repair_check_timer_{context_.pool.get_runtime().loop};
   std::unique_ptr<Standby> standby_;
+  // These precede the throttle, and wait only for a barrier or a promotion.
   std::deque<std::list<Request>::iterator> unadmitted_requests_;
   // Admitted writes without a flow, oldest first. A write in a flow that overlaps one is older.
   std::deque<std::list<Request>::iterator> held_writes_;

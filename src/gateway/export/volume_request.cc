@@ -9,6 +9,9 @@ namespace {
 
 // Bounds the time for one reply, in which one interval can cover every stripe unit of the group.
 constexpr size_t kMaxSplitsPerReply = kExtentsPerGroup;
+// A node takes about as long to trim a written extent as to write 128 KiB. The gateway does not
+// know which blocks are written. See journal/discard-cost.md.
+constexpr uint64_t kZeroedBytesPerChargedByte = kExtentSize / (128 << 10);
 
 uint64_t round_down(uint64_t value, uint64_t unit) { return value - value % unit; }
 
@@ -40,12 +43,26 @@ IntervalSet merge_ranges(std::vector<Interval>& ranges, Interval bounds) {
 
 }  // namespace
 
+uint64_t VolumeRequest::get_charged_bytes(uint64_t size_bytes) const {
+  return transfers_data() ? size_bytes : is_write() ? size_bytes / kZeroedBytesPerChargedByte : 0;
+}
+
+// A zeroing of a few stripe units is several operations, although it frees little.
+uint64_t VolumeRequest::get_charged_bytes() const {
+  const uint64_t size_bytes = end_offset - offset;
+  const uint64_t added_piece_count =
+      is_large_zeroing()
+          ? std::min<uint64_t>(size_bytes / layout.stripe_size_bytes, kGroupsPerStripe - 1)
+          : 0;
+  return get_charged_bytes(size_bytes) + added_piece_count * get_transfer_cost(0);
+}
+
 uint64_t VolumeRequest::find_span_end(uint64_t span_offset) const {
   const auto get_aligned_end = [&](uint64_t unit) {
     return std::min(unsplit.end, round_down(span_offset, unit) + unit);
   };
   const uint64_t block_offset = round_down(span_offset, kBlockSize);
-  if (transfers_data() || (is_write() && end_offset - offset <= kMaxPieceBytes)) {
+  if (transfers_data() || (is_write() && !is_large_zeroing())) {
     const uint64_t end = get_aligned_end(layout.stripe_size_bytes);
     return end - span_offset <= kMaxPieceBytes ? end : block_offset + kMaxPieceBytes;
   }

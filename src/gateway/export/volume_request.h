@@ -28,7 +28,13 @@ struct VolumeRequest {
   bool is_change_query() const { return kind >= ReadRequest::Kind::kChanges; }
   // Zeroing and queries transfer no data.
   bool transfers_data() const { return is_read() || !data.empty(); }
+  bool is_large_zeroing() const {
+    return is_write() && data.empty() && end_offset - offset > kMaxPieceBytes;
+  }
   uint64_t get_data_bytes() const { return transfers_data() ? end_offset - offset : 0; }
+  // The data whose transfer would take the nodes as long as `size_bytes` of this request.
+  uint64_t get_charged_bytes(uint64_t size_bytes) const;
+  uint64_t get_charged_bytes() const;
 
   bool is_split() const { return unsplit.begin == unsplit.end; }
   uint64_t find_span_end(uint64_t span_offset) const;
