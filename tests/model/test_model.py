@@ -43,6 +43,9 @@ CONFIGURATIONS = {
     "clone": "clone.pml MAX_GENERATION=4",
     "store_copy": "store_copy.pml",
     "former_disk": "former_disk.pml",
+    "gateway_loops": "gateway_loops.pml MAX_INDEX=4",
+    "cancellation": "cancellation.pml CONNECTION_LOOP_COUNT=1 WITHOUT_BARRIER",
+    "cancellation_barrier": "cancellation.pml CONNECTION_LOOP_COUNT=2",
     "spare": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2",
     "spare_three_terms": f"{SPARE} MAX_TERM=3 MAX_INDEX=1",
     "spare_second_term": f"{SPARE} MAX_TERM=3 MAX_INDEX=2 HEDGED_TERM=2 MAX_RESTART_COUNT=1",
@@ -218,6 +221,15 @@ RULE_CONFIGURATIONS = {
     "OPENING_FENCE_IS_CONDITIONAL": "attachment",
     "OPENING_READS_COMMITTED_FENCE": "attachment",
     "OPENING_READS_ALL_GROUPS_FIRST": "attachment",
+    "MUTATION_STAYS_IN_ONE_STREAM": "gateway_loops",
+    "STREAM_DRAINS_BEFORE_MOVE": "gateway_loops",
+    "REMOTE_READ_CARRIES_WATERMARK": "gateway_loops",
+    "REMOTE_COMMIT_RAISES_WATERMARK": "gateway_loops",
+    "REMOTE_READ_RAISES_WATERMARK": "gateway_loops",
+    "WRITER_AWAITS_CANCELLATION": "cancellation_barrier",
+    "BARRIER_AWAITS_EVERY_OWNER": "cancellation_barrier",
+    "BARRIER_COVERS_EVERY_CLOSED_CONNECTION": "cancellation_barrier",
+    "CANCELLATION_FOLLOWS_WRITES": "cancellation_barrier",
     "REPORT_NEEDS_DURABLE_COPY": "clone",
     "END_AWAITS_ALL_COPIES": "clone",
     "END_NAMES_GENERATION": "clone",
@@ -241,7 +253,7 @@ RULE_CONFIGURATIONS = {
 PROPERTY_VIOLATION = re.compile(
     r"assertion violated "
     r"(committed_entries_survive|one_primary_per_term|two_copies|no_stale_read|logs_match"
-    r"|answered_write_is_final"
+    r"|answered_write_is_final|closed_writer_is_ordered"
     r"|writers_do_not_interleave|fenced_writer_is_silent|successor_is_not_fenced|one_writer"
     r"|writes_are_atomic|sole_copy_is_undone)\b"
 )
