@@ -58,7 +58,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
                range_.get_end_byte() <= later->range_.get_end_byte();
       })) {
     state_ = State::kSequenced;
-    group_.commit_mutation({}, [this](auto&, auto& result) { on_done_(result); }, false);
+    group_.commit_mutation({}, [this](auto& outcome) { on_done_(outcome.result); }, false);
     return;
   }
   if (!range_.is_aligned()) {

@@ -168,6 +168,10 @@ NodeHealth NodeLink::poll_health() {
           static_cast<uint32_t>(exchanges_.size())};
 }
 
+void NodeLink::send_due_probe() {
+  send_probe(pool_.get_time(), estimate_.is_slow() ? kUnusedSamplingInterval : kSamplingInterval);
+}
+
 void NodeLink::send_keepalive() {
   if (unanswered_keepalive_count_++ == 0) {
     direct_.dialer.send(Ping{.token = kUnsampledToken});
@@ -208,7 +212,7 @@ bool NodeLink::send_request(NodeConnection& connection, const Message& message) 
   if (ThreadedNetwork* const network = pool_.runtime_.threaded_network) {
     network->record_transfer(get_transfer_bytes(message));
   }
-  send_probe(pool_.get_time(), estimate_.is_slow() ? kUnusedSamplingInterval : kSamplingInterval);
+  send_due_probe();
   return send_message(connection, message);
 }
 

@@ -36,6 +36,7 @@ class NodeLink {
   void set_address(const std::string& address);
   void set_down(bool is_down);
   NodeHealth poll_health();
+  void send_due_probe();
   void send_keepalive();
   void send_echo(const Echo& echo) { direct_.dialer.send(echo); }
 

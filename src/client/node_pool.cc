@@ -29,6 +29,8 @@ void NodePool::set_slow_nodes(absl::flat_hash_set<NodeId> node_ids, Duration lif
 
 NodeHealth NodePool::poll_health(NodeId node_id) { return get_link(node_id).poll_health(); }
 
+void NodePool::sample_node(NodeId node_id) { get_link(node_id).send_due_probe(); }
+
 void NodePool::ping_suspects() {
   for (const NodeEstimate& estimate : estimator_.get_estimates()) {
     if (!estimate.is_reachable) {

@@ -48,6 +48,8 @@ class NodePool {
 
   // Also pings the node if the answer may be out of date. The first call opens the connection.
   NodeHealth poll_health(NodeId node_id);
+  // Pings the node as often as requests would. For a client whose requests use another pool.
+  void sample_node(NodeId node_id);
   // Pings the suspects, so that a client without requests also learns of their recovery.
   void ping_suspects();
   // A ping whose late reply makes no node suspect. An unused node counts as replying at once.

@@ -39,6 +39,9 @@ class DaemonProcess {
   // Later results of get_runtime() have a ThreadedNetwork, unless `thread_count` is zero or there
   // is a network profile, which models one link. One more thread sends the replies of Unix sockets.
   Result<> start_network_threads(size_t thread_count, const DaemonSecurity& security);
+  // Starts a thread that sends the replies of Unix sockets while `should_offload` returns true.
+  Result<> start_reply_thread(std::function<bool()> should_offload);
+  bool has_network_profile() const { return network_profile_ != NetworkProfile(); }
   Runtime get_runtime();
   // The network below TLS.
   Network& get_transport() { return runtime_.get_transport(); }

@@ -23,6 +23,7 @@
 #include "frontend/nbd/ledger/ledger_service.h"
 #include "frontend/nbd/server.h"
 #include "frontend/nbd/start_tls_network.h"
+#include "gateway/group/spread_policy.h"
 #include "posix/descriptor.h"
 #include "posix/files.h"
 #include "reload/reload_socket.h"
@@ -135,6 +136,7 @@ void replace_process_stamp(const std::filesystem::path& path, GatewayOptions& op
   write_process_stamp(path, options.process_stamp);
 }
 
+constexpr uint64_t kMaxThreadCount = 16;
 constexpr uint64_t kMaxNetworkThreadCount = 16;
 
 // A loop notices that it was paused only by an overdue timer. Without this one, the requests that
@@ -213,6 +215,8 @@ void GatewayDaemon::add_settings(SettingTable& table) {
                     "Directory of the vhost-user sockets; default: beside the NBD socket");
   table.add_setting("audit_log", audit_log_path,
                     "File that records each opening of an export; default: standard error");
+  table.add_setting("threads", thread_count,
+                    "Event loops that execute the requests of a busy gateway; default: 1");
   table.add_setting("network_threads", network_thread_count,
                     "Threads for the node connections of a busy gateway; default: one for each 4 "
                     "CPUs, at most 2");
@@ -244,6 +248,31 @@ Result<> GatewayDaemon::run_daemon() {
   });
 }
 
+Result<> GatewayDaemon::start_threads(DaemonProcess& process, const DaemonSecurity& security,
+                                      SpreadPolicy& policy) {
+  if (thread_count == 0 || thread_count > kMaxThreadCount) {
+    return make_error(ErrorCode::kInvalidArgument, "threads={} is not between 1 and {}",
+                      thread_count, kMaxThreadCount);
+  }
+  if (network_thread_count > kMaxNetworkThreadCount) {
+    return make_error(ErrorCode::kInvalidArgument, "network_threads={} is above {}",
+                      network_thread_count, kMaxNetworkThreadCount);
+  }
+  // A network profile models one link, which threads cannot share.
+  if (thread_count == 1 || process.has_network_profile()) {
+    return process.start_network_threads(network_thread_count, security);
+  }
+  gateway.spread_policy = &policy;
+  while (gateway.request_threads.size() + 1 < thread_count) {
+    const Result<SecureThread*> thread = process.start_thread("requests", security);
+    if (!thread) {
+      return tl::unexpected(thread.error());
+    }
+    gateway.request_threads.push_back(*thread);
+  }
+  return process.start_reply_thread([&policy] { return policy.should_offload_replies(); });
+}
+
 Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& on_taken_over) {
   // An allocation must not wait for writeback to a kernel NBD device that this process serves.
   // Later threads inherit the flag.
@@ -273,12 +302,8 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
   gateway.is_socket_open_at_peer = is_socket_open_at_peer;
   gateway.boot_id = ledger_options.boot_id;
   gateway.socket_path = ledger_options.socket_path = std::filesystem::absolute(nbd_socket);
-  if (network_thread_count > kMaxNetworkThreadCount) {
-    return make_error(ErrorCode::kInvalidArgument, "network_threads={} is above {}",
-                      network_thread_count, kMaxNetworkThreadCount);
-  }
-  if (Result<> started = (*process)->start_network_threads(network_thread_count, *security);
-      !started) {
+  SpreadPolicy spread_policy(loop, {});
+  if (Result<> started = start_threads(**process, *security, spread_policy); !started) {
     return started;
   }
   std::optional<reload::Successor> successor;

@@ -16,6 +16,7 @@ struct GatewayDaemon {
   std::filesystem::path nbd_socket;
   std::string nbd_tcp_address;
   std::filesystem::path vhost_user_directory;
+  uint64_t thread_count = 1;
   uint64_t network_thread_count = get_default_network_thread_count();
   bool takes_over = false;
   bool detaches = false;
@@ -26,6 +27,8 @@ struct GatewayDaemon {
   Result<> run_daemon();
 
  private:
+  Result<> start_threads(DaemonProcess& process, const DaemonSecurity& security,
+                         SpreadPolicy& policy);
   // `on_taken_over` reports the end of a reload in which this process is the successor.
   Result<> run_gateway(const std::function<void(const Result<>&)>& on_taken_over);
 };

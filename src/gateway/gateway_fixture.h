@@ -62,7 +62,8 @@ class GatewayTest : public testing::Test {
     volume.reset();
     gateway.reset();
     process.restart();
-    gateway = start_gateway(process.get_runtime(), state_file, GatewayOptions{name, {"manager:1"}},
+    options.name = name;
+    gateway = start_gateway(process.get_runtime(), state_file, options,
                             [this](const Error& error) { fatal_error = error; });
   }
 
@@ -139,6 +140,7 @@ class GatewayTest : public testing::Test {
       make_keep_alive_frame()};
   SimulatedProcess process{world, "gateway"};
   SimulatedStateFile state_file{process};
+  GatewayOptions options{.manager_addresses = {"manager:1"}};
   std::optional<Error> fatal_error;
   std::unique_ptr<Gateway> gateway;
   std::unique_ptr<Volume> volume;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -16,10 +17,13 @@ namespace steadydisk {
 inline constexpr uint32_t kSectorSize = 512;
 inline constexpr uint32_t kMaxRequestBytes = 32 << 20;
 
+class ReadSink;
+
 struct IoOptions {
   bool is_background = false;  // Yields to every other request. Mutations ignore it.
   // When the client may have sent the request, for the latency metrics. The default is now.
   std::optional<Instant> arrival_time;
+  std::shared_ptr<ReadSink> read_sink;  // Optional.
 };
 
 // One client connection's block I/O on a volume or snapshot.

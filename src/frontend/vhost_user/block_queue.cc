@@ -70,12 +70,14 @@ void BlockQueue::update_settings(const QueueSettings& settings) {
     needs_interrupt_ = true;
   }
   settings_ = settings;
+  write_permit_.reset();
   is_ring_outdated_ = true;
   schedule_step();
 }
 
 void BlockQueue::set_halted(bool is_halted) {
   is_halted_ = is_halted;
+  write_permit_.reset();
   schedule_step();
 }
 
@@ -106,6 +108,7 @@ size_t BlockQueue::run_step() {
   if (!is_halted_) {
     if (const Result<> result = advance_requests(); !result) {
       is_halted_ = true;
+      write_permit_.reset();
       // A fault makes the ring read as zeros, which can cause any other error.
       const Result<> access = check_access();
       context_.on_failure(access ? result.error() : access.error());
@@ -274,9 +277,21 @@ void BlockQueue::start_next_slice(RequestIterator request) {
   unsubmitted_request_ = request;
 }
 
+// Only this queue bounds the time for which it copies into many small ranges.
+std::shared_ptr<ReadSink> BlockQueue::create_sink(const Request& request) {
+  const ScatterList& destination = request.chain.writable;
+  if (destination.get_range_count() > kMaxPartRangeCount + destination.get_size() / kMinRangeCost) {
+    return nullptr;
+  }
+  if (!write_permit_) {
+    write_permit_.emplace(settings_.memory);
+  }
+  return write_permit_->create_sink(destination, request.preceding_bytes);
+}
+
 void BlockQueue::submit_request(RequestIterator request) {
   const BlockCommand& command = request->command;
-  const IoOptions options{.arrival_time = request->arrival_time};
+  IoOptions options{.arrival_time = request->arrival_time};
   const auto on_written = [this, request](const Result<>& result) {
     handle_result(request, result);
   };
@@ -288,6 +303,7 @@ void BlockQueue::submit_request(RequestIterator request) {
   };
   switch (command.kind) {
     case Kind::kRead:
+      options.read_sink = request->sink = create_sink(*request);
       ++submitted_count_;
       context_.device.read(command.offset, command.size_bytes, lifetime_.bind(on_read), options);
       return;
@@ -366,6 +382,12 @@ Result<> BlockQueue::deliver_results() {
     const auto request = finished_requests_.front();
     const ScatterList& destination = request->chain.writable;
     step_cost_ += kRequestCost + destination.get_range_count();
+    if (!request->output.empty() && request->output.back().empty()) {
+      request->output_offset +=
+          request->sink->get_written_size(request->output_offset - request->preceding_bytes);
+      request->output.pop_back();
+      continue;
+    }
     if (!request->output.empty()) {
       Buffer& buffer = request->output.back();
       const auto part = take_part(destination, request->output_offset, buffer.get_bytes(),

@@ -8,6 +8,7 @@
 
 #include "frontend/vhost_user/block_command.h"
 #include "frontend/vhost_user/device_settings.h"
+#include "frontend/vhost_user/guest_sink.h"
 #include "frontend/vhost_user/queue_scheduler.h"
 #include "frontend/vhost_user/virtqueue.h"
 #include "uring/descriptor_events.h"
@@ -71,7 +72,8 @@ class BlockQueue final : public QueueScheduler::Task {
     Instant arrival_time;
     size_t charged_bytes = 0;
     Buffer input;
-    std::vector<Buffer> output;  // In reverse order, without the bytes that are already copied.
+    std::vector<Buffer> output;      // In reverse order, without the bytes that are already copied.
+    std::shared_ptr<ReadSink> sink;  // It has received the empty buffers of `output`.
     uint64_t input_offset = 0;
     uint64_t output_offset = 0;
     uint8_t status = VIRTIO_BLK_S_OK;
@@ -92,6 +94,7 @@ class BlockQueue final : public QueueScheduler::Task {
   Result<bool> parse_next_request();
   void select_slice(Request& request, uint64_t offset, uint64_t size_bytes);
   void start_next_slice(RequestIterator request);
+  std::shared_ptr<ReadSink> create_sink(const Request& request);
   void submit_request(RequestIterator request);
   void handle_result(RequestIterator request, const Result<>& result);
   void retry_writes(size_t max_count);
@@ -105,6 +108,7 @@ class BlockQueue final : public QueueScheduler::Task {
   std::optional<Virtqueue> virtqueue_;
   std::optional<DescriptorWatch> kick_watch_;
   std::optional<EventNotifier> notifier_;
+  std::optional<GuestWritePermit> write_permit_;  // For `settings_.memory`. Empty while halted.
   bool is_ring_outdated_ = true;
   bool is_halted_ = false;
   bool needs_interrupt_ = false;

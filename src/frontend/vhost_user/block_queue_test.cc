@@ -47,6 +47,23 @@ TEST_F(BlockQueueTest, ReadsWhatItHasWrittenWithEachRingFeature) {
   }
 }
 
+TEST_F(BlockQueueTest, LateReadDataCannotReachTheGuest) {
+  const std::array<std::function<void()>, 3> events{
+      [this] { client->close_socket(); },
+      [this] { ASSERT_TRUE(client->create_dirty_log() && client->start_queues()); },
+      [this] { reattach_volume(); }};
+  for (const auto& event : events) {
+    client = start_client();
+    submit_requests(kRead, {0});
+    const std::shared_ptr<ReadSink> sink = volume.read_sink;
+    EXPECT_TRUE(sink->try_write(1, std::array{std::byte{1}}));
+    event();
+    run_loop();
+    EXPECT_FALSE(sink->try_write(1, std::array{std::byte{2}}));
+    EXPECT_EQ(*get_pointer(1), std::byte{1});
+  }
+}
+
 // UEFI firmware ignores `size_max`, and reads a file in one request.
 class LargeRequestTest : public BlockQueueTest {
  protected:

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "volume/read_sink.h"
 #include "volume/volume.h"
 
 namespace steadydisk::vhost_user {
@@ -79,6 +80,7 @@ class FakeDirectory final : public VolumeDirectory {
   bool is_migrating = false;
   std::string stall_cause;
   std::optional<Instant> write_arrival_time;
+  std::shared_ptr<ReadSink> read_sink;  // Of the last read.
   int clean_end_count = 0;
   WriterOrder writer_order;
 
@@ -116,12 +118,20 @@ class FakeDirectory final : public VolumeDirectory {
     uint64_t get_size() const override { return directory_.bytes.size(); }
     bool is_read_only() const override { return false; }
     void submit_read(uint64_t offset, uint32_t size, ReadCallback on_done,
-                     const IoOptions& /*options*/) override {
+                     const IoOptions& options) override {
       STEADYDISK_CHECK(size <= kMaxRequestBytes);
-      add_request(offset, size, std::move(on_done), [](std::span<std::byte> stored) {
-        return std::vector{Buffer::copy_from(stored.first(100)),
-                           Buffer::copy_from(stored.subspan(100))};
-      });
+      directory_.read_sink = options.read_sink;
+      add_request(offset, size, std::move(on_done),
+                  [sink = options.read_sink](std::span<std::byte> stored) {
+                    std::vector buffers{Buffer::copy_from(stored.first(100)), Buffer(),
+                                        Buffer::copy_from(stored.subspan(300))};
+                    if (sink && sink->try_write(100, stored.subspan(100, 200))) {
+                      sink->add_written_part({100, 300});
+                    } else {
+                      buffers[1] = Buffer::copy_from(stored.subspan(100, 200));
+                    }
+                    return buffers;
+                  });
     }
     void submit_write(uint64_t offset, Buffer data, WriteCallback on_done,
                       const IoOptions& options) override {

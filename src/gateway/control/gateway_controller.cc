@@ -31,6 +31,10 @@ GatewayController::GatewayController(Environment environment, ClusterId cluster_
                },
            .on_admitted = [this] { schedule_advance(); },
            .on_duplicate = [this](const Error& error) { environment_.on_fatal_error(error); }}) {
+  if (const GatewayOptions& options = environment_.options; !options.request_threads.empty()) {
+    context_.request_loops = &request_loops_.emplace(runtime_, cluster_id, options.request_threads,
+                                                     environment_.metrics, *options.spread_policy);
+  }
   context_.on_change = [this] { schedule_advance(); };
   exports_.get_users().on_change = lifetime_.bind([this] { state_file_.mark_changed(); });
   exports_.get_users().is_socket_open_at_peer = environment_.options.is_socket_open_at_peer;
@@ -108,6 +112,9 @@ void GatewayController::handle_message(const proto::FromManager& message) {
   if (message.has_health_notice()) {
     const auto& node_ids = message.health_notice().slow_node_ids();
     context_.pool.set_slow_nodes({node_ids.begin(), node_ids.end()}, kHealthNoticeLifetime);
+    if (request_loops_) {
+      request_loops_->set_slow_nodes({node_ids.begin(), node_ids.end()}, kHealthNoticeLifetime);
+    }
   } else if (message.has_link_probe_request()) {
     nodes_.start_probes(message.link_probe_request());
   } else if (message.has_directory_update()) {
@@ -224,6 +231,9 @@ void GatewayController::run_periodic_tasks() {
   }
   nodes_.search_for_awaited_groups(has_manager());
   context_.pool.ping_suspects();
+  if (request_loops_) {
+    request_loops_->run_periodic_tasks();
+  }
   send_heartbeat();
 }
 

@@ -8,6 +8,7 @@
 #include "gateway/control/gateway_options.h"
 #include "gateway/control/heartbeat_builder.h"
 #include "gateway/control/manager_session.h"
+#include "gateway/group/request_loops.h"
 #include "reload/participants.h"
 
 namespace steadydisk {
@@ -82,6 +83,7 @@ class GatewayController final : public reload::Core {
   Runtime runtime_ = environment_.runtime;
   GatewayManagerSession& manager_ = environment_.manager;
   ClientTracker& clients_;
+  std::optional<RequestLoops> request_loops_;
   GatewayContext context_;
   ExportTable exports_{context_, clients_};
   GatewayStateFile state_file_;

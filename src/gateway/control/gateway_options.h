@@ -10,6 +10,8 @@ namespace steadydisk {
 class AuditLog;
 class ClientTracker;
 class KeyCache;
+class LoopThread;
+class SpreadPolicy;
 
 struct GatewayOptions {
   std::string name;
@@ -23,6 +25,9 @@ struct GatewayOptions {
   ClientTracker* client_tracker = nullptr;  // Optional. It must outlive the gateway.
   AuditLog* audit_log = nullptr;            // Optional. It must outlive the gateway.
   KeyCache* key_cache = nullptr;            // Optional. It must outlive the gateway.
+  // Of the request loops beside the control loop. They and their policy must outlive the gateway.
+  std::vector<LoopThread*> request_threads;
+  SpreadPolicy* spread_policy = nullptr;
   std::function<bool(uint32_t process_id)> is_process_running = [](uint32_t) { return true; };
   std::function<bool(const std::string& socket_id)> is_socket_open_at_peer =
       [](const std::string&) { return true; };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "discovery/discovery_link.h"
+#include "gateway/group/request_loops.h"
 
 namespace steadydisk {
 
@@ -33,6 +34,9 @@ void GatewayNodeDirectory::update_addresses(
 void GatewayNodeDirectory::set_address(NodeId node_id, const std::string& address) {
   if (std::exchange(addresses_[node_id], address) != address) {
     context_.pool.set_node_address(node_id, address);
+    if (context_.request_loops != nullptr) {
+      context_.request_loops->set_node_address(node_id, address);
+    }
     link_monitor_.set_monitored(node_id, !address.empty());
     handlers_.on_address_change();
   }

@@ -246,7 +246,8 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
 
   void submit_read(uint64_t offset, uint32_t size, ReadCallback on_done,
                    const IoOptions& options) override {
-    submit_request(offset, size, {.on_done = std::move(on_done)}, options);
+    submit_request(offset, size, {.read_sink = options.read_sink, .on_done = std::move(on_done)},
+                   options);
   }
   void submit_write(uint64_t offset, Buffer data, WriteCallback on_done,
                     const IoOptions& options) override {

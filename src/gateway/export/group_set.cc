@@ -39,6 +39,7 @@ void GroupSet::update_next_clients() {
     if (updated_count_ == clients_.size()) {
       clients_.push_back(std::make_unique<GroupClient>(
           context_, owner_, assignment_.groups.get_groups()[updated_count_].id));
+      clients_.back()->enable_routing(assignment_.header.volume_id() + updated_count_);
       clients_.back()->cipher = {cipher_layout_, static_cast<uint32_t>(updated_count_),
                                  assignment_.cipher};
     }

@@ -471,7 +471,8 @@ void RequestQueue::start_piece(std::list<Request>::iterator request, const Group
                             : 0,
           .needs_applied_watermark = request->needs_barrier || is_exclusive_query,
           .starts_with_barrier = request->needs_barrier || (is_exclusive_query && !has_watermark),
-          .is_deferrable = is_deferrable});
+          .is_deferrable = is_deferrable},
+      ReadDestination{range.is_aligned() ? request->read_sink : nullptr, offset - request->offset});
 }
 
 void RequestQueue::record_latency(Piece& piece, BaseLatency& base_latency, Duration latency) {

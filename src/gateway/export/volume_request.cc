@@ -117,7 +117,8 @@ void VolumeRequest::add_reply(const GroupRange& piece, size_t piece_index, const
   };
   if (is_read()) {
     buffers.resize(std::max(buffers.size(), piece_index + 1));
-    buffers[piece_index] = reply.data.get_slice(range.offset, range.size);
+    buffers[piece_index] =
+        reply.data.empty() ? Buffer() : reply.data.get_slice(range.offset, range.size);
   } else if (is_change_query()) {
     append_ranges(reply.changes->changed_blocks, changed_ranges);
     append_ranges(reply.changes->data_blocks, data_ranges);

@@ -50,6 +50,7 @@ struct VolumeRequest {
   uint64_t offset = 0;
   uint64_t end_offset = 0;
   Buffer data;  // Empty in a write of zeroes.
+  std::shared_ptr<ReadSink> read_sink;
   std::variant<ReadCallback, WriteCallback, QueryCallback> on_done;
   ReadRequest::Kind kind = ReadRequest::Kind::kData;
   bool is_background = false;  // Never for a write.

@@ -14,6 +14,8 @@
 
 namespace steadydisk {
 
+class RequestLoops;
+
 // What all volumes of one gateway share.
 struct GatewayContext {
   using OpenSnapshots = std::multiset<std::pair<uint64_t, SnapshotEpoch>>;  // With the volume_id.
@@ -27,6 +29,7 @@ struct GatewayContext {
 
   NodePool pool;
   GatewayMetrics& metrics;
+  RequestLoops* request_loops = nullptr;  // Null unless the gateway has several loops.
   // By the group's primary.
   absl::flat_hash_map<NodeId, BaseLatency> base_write_latencies;
   absl::flat_hash_map<NodeId, BaseLatency> base_read_latencies;

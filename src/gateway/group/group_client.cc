@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/rare_path.h"
+#include "gateway/group/group_router.h"
 
 namespace steadydisk {
 namespace {
@@ -20,10 +21,21 @@ GroupClient::GroupClient(GatewayContext& context, Owner& owner, GroupId group_id
       owner_(owner),
       stream_(context.pool, group_id, {}, kCommitTimeout, *this) {}
 
+GroupClient::~GroupClient() = default;
+
+void GroupClient::enable_routing(uint64_t loop_selector) {
+  if (RequestLoops* loops = context_.request_loops) {
+    router_ = std::make_unique<GroupRouter>(*this, *loops, loop_selector);
+  }
+}
+
 void GroupClient::set_placement(std::vector<Member> placement) {
   // A failover must not wait for a connection to open.
   for (const Member& member : placement) {
     context_.pool.poll_health(member.node_id);
+  }
+  if (router_) {
+    router_->set_placement(placement);
   }
   stream_.get_locator().set_placement(std::move(placement));
 }
@@ -34,6 +46,7 @@ void GroupClient::commit_fence(const Fence& fence) {
   stream_.submit(fence, [this](const CommitReply& reply, const Result<>&) {
     raise_snapshot_clock(reply.snapshot_epoch);
     stream_.set_attachment(fence_attachment_);
+    needs_fence_ = false;
     owner_.handle_fence_commit();
   });
 }
@@ -59,11 +72,38 @@ void GroupClient::query_snapshot_epoch(Callback<SnapshotEpoch> on_done) {
   });
 }
 
-void GroupClient::commit_mutation(Mutation mutation, CommitStream::Completion on_done,
-                                  bool is_deferrable) {
+void GroupClient::commit_mutation(Mutation mutation, MutationCallback on_done, bool is_deferrable) {
+  STEADYDISK_CHECK(!needs_fence_, "group_id={}", stream_.get_group_id());
   mutation.sequence = ++last_sequence_;
   mutation.snapshot_epoch = *owner_.snapshot_clock;
+  if (router_) {
+    router_->commit_mutation(std::move(mutation), std::move(on_done), is_deferrable);
+    return;
+  }
+  submit_mutation(
+      std::move(mutation),
+      [this, on_done = std::move(on_done)](const auto& reply, const auto& result) mutable {
+        on_done(describe_commit(reply, result));
+      },
+      is_deferrable);
+}
+
+void GroupClient::submit_mutation(Mutation mutation, CommitStream::Completion on_done,
+                                  bool is_deferrable) {
+  mutation.checksums = compute_block_checksums(mutation.data);
   stream_.submit(std::move(mutation), std::move(on_done), is_deferrable);
+}
+
+MutationOutcome GroupClient::describe_commit(const CommitReply& reply, const Result<>& result) {
+  return {result, reply.snapshot_epoch, stream_.get_locator().get_likely_primary().node_id,
+          stream_.get_trace()};
+}
+
+void GroupClient::replace_data(const Buffer& original, const Buffer& copy) {
+  stream_.replace_data(original, copy);
+  if (router_) {
+    router_->replace_data(original, copy);
+  }
 }
 
 void GroupClient::request_barrier() {
@@ -76,10 +116,19 @@ void GroupClient::request_barrier() {
 
 void GroupClient::cancel_operations() {
   stream_.clear();
-  last_sequence_ = 0;  // Only a new fence lets this client write again.
+  if (router_) {
+    router_->cancel_operations();
+  }
+  last_sequence_ = 0;
+  needs_fence_ = true;
 }
 
 void GroupClient::handle_fenced(AttachmentEpoch attachment) {
+  if (router_) {
+    // Either loop's stream has dropped its operations, and the other's share their fate.
+    stream_.clear();
+    router_->cancel_operations();
+  }
   check_superseded(attachment);
   owner_.handle_newer_attachment(attachment);
 }

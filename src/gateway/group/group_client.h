@@ -13,8 +13,18 @@
 
 namespace steadydisk {
 
+class GroupRouter;
 class GroupWrite;
 struct OriginGroup;
+
+// Of a mutation that has committed, possibly as an empty one.
+struct MutationOutcome {
+  const Result<>& result;
+  SnapshotEpoch snapshot_epoch;  // The receiver must raise the snapshot clock.
+  NodeId primary_node_id;
+  const CommitTrace& trace;
+};
+using MutationCallback = Callback<const MutationOutcome&>;
 
 // One export's state in one group: its watermark, sequence numbers, writes and known members.
 class GroupClient final : private CommitStream::Observer {
@@ -38,6 +48,12 @@ class GroupClient final : private CommitStream::Observer {
   };
 
   GroupClient(GatewayContext& context, Owner& owner, GroupId group_id);
+  ~GroupClient();
+
+  // Lets the request loop that `loop_selector` selects execute operations, if the gateway has
+  // several. Call it before set_placement().
+  void enable_routing(uint64_t loop_selector);
+  GroupRouter* get_router() { return router_.get(); }
 
   GatewayContext& get_context() { return context_; }
   CommitStream& get_stream() { return stream_; }
@@ -57,8 +73,10 @@ class GroupClient final : private CommitStream::Observer {
   void commit_barrier(Callback<AttachmentEpoch> on_done);
   // Commits a barrier, and reports the group's snapshot epoch.
   void query_snapshot_epoch(Callback<SnapshotEpoch> on_done);
-  // Assigns the sequence number and the snapshot epoch. `on_done` must raise the snapshot clock.
-  void commit_mutation(Mutation mutation, CommitStream::Completion on_done, bool is_deferrable);
+  // Assigns the sequence number and the snapshot epoch, and computes the checksums.
+  void commit_mutation(Mutation mutation, MutationCallback on_done, bool is_deferrable);
+  // Pending mutations whose data is `original` use the equal `copy` from now on.
+  void replace_data(const Buffer& original, const Buffer& copy);
   uint64_t get_last_sequence() const { return last_sequence_; }
   // Replaces commit_fence(). Every mutation of `attachment` must have been acknowledged.
   void continue_attachment(AttachmentEpoch attachment, uint64_t last_sequence) {
@@ -88,6 +106,10 @@ class GroupClient final : private CommitStream::Observer {
   GroupCipher cipher;
 
  private:
+  friend class GroupRouter;
+
+  void submit_mutation(Mutation mutation, CommitStream::Completion on_done, bool is_deferrable);
+  MutationOutcome describe_commit(const CommitReply& reply, const Result<>& result);
   void handle_fenced(AttachmentEpoch attachment) override;
   void handle_takeover_request() override { context_.metrics.count_takeover_request(); }
   void handle_handoff() override { context_.metrics.count_handoff(); }
@@ -98,7 +120,9 @@ class GroupClient final : private CommitStream::Observer {
   AttachmentEpoch fence_attachment_;  // Of the last commit_fence().
   CommitStream stream_;
   uint64_t last_sequence_ = 0;
+  bool needs_fence_ = false;  // Cancelled mutations may still be in flight.
   std::map<MemberId, Instant> avoidance_end_times_;
+  std::unique_ptr<GroupRouter> router_;
 };
 
 }  // namespace steadydisk

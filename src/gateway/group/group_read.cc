@@ -61,7 +61,8 @@ void GroupRead::Source::handle_suspicion(bool is_connection_lost) {
 }
 
 GroupRead::GroupRead(GroupClient& group, Kind kind, BlockRange blocks, SnapshotEpoch snapshot_epoch,
-                     Callback<Result<ReadReply>> on_done, Options options)
+                     Callback<Result<ReadReply>> on_done, Options options,
+                     ReadDestination destination)
     : group_(group),
       pool_(group.get_context().pool),
       kind_(kind),
@@ -74,6 +75,9 @@ GroupRead::GroupRead(GroupClient& group, Kind kind, BlockRange blocks, SnapshotE
       start_time_(pool_.get_time()),
       timer_(pool_.get_runtime().loop),
       sources_{Source(*this), Source(*this), Source(*this)} {
+  if (try_start_remote_read(std::move(destination))) {
+    return;
+  }
   if (!options_.starts_with_barrier) {
     start_round();
     return;

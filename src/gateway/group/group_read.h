@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "gateway/group/group_client.h"
+#include "gateway/group/loop_link.h"
 
 namespace steadydisk {
 
@@ -25,10 +26,11 @@ class GroupRead {
 
   // `snapshot_epoch` is zero for the volume itself. A successful kData reply has verified data for
   // every block. Errors are kFenced, kNotFound and kCorruption. `on_done` never runs inside the
-  // constructor, and must destroy the read.
+  // constructor, and must destroy the read. The reply has no data if `destination` has received it.
   GroupRead(GroupClient& group, ReadRequest::Kind kind, BlockRange blocks,
-            SnapshotEpoch snapshot_epoch, Callback<Result<ReadReply>> on_done,
-            Options options = {});
+            SnapshotEpoch snapshot_epoch, Callback<Result<ReadReply>> on_done, Options options = {},
+            ReadDestination destination = {});
+  ~GroupRead();
 
   // True if the read has lasted, because no reachable member has an intact copy of some block.
   bool is_waiting_for_repair() const;
@@ -62,6 +64,8 @@ class GroupRead {
 
   bool is_snapshot() const { return snapshot_epoch_ != 0; }
   HedgeDelay& get_hedge_delay() const;
+  bool try_start_remote_read(ReadDestination destination);
+  void handle_remote_read(LoopLink::Read& read);
   void start_round();
   void end_round();
   void send_missing_requests();
@@ -118,6 +122,7 @@ class GroupRead {
   bool is_hedged_ = false;
   bool needs_barrier_ = false;
   std::optional<Lifetime> barrier_lifetime_;
+  LoopLink::Read* remote_read_ = nullptr;  // While a request loop executes the read.
 };
 
 }  // namespace steadydisk

@@ -78,7 +78,7 @@ void GroupWrite::yield_blocks() {
 void GroupWrite::copy_data() {
   if (!data_.empty()) {
     Buffer copy = Buffer::copy_from(data_.get_bytes());
-    group_.get_stream().replace_data(data_, copy);
+    group_.replace_data(data_, copy);
     data_ = std::move(copy);
   }
 }
@@ -156,10 +156,8 @@ void GroupWrite::commit_if_fetched() {
   group_.commit_mutation(
       {.kind = data_.empty() ? Mutation::Kind::kTrim : Mutation::Kind::kWrite,
        .blocks = entry_blocks_,
-       .checksums = compute_block_checksums(stored_data),
        .data = stored_data},
-      [this](const auto& reply, const auto& result) { handle_commit(reply, result); },
-      is_deferrable_);
+      [this](const MutationOutcome& outcome) { handle_commit(outcome); }, is_deferrable_);
 }
 
 // The entry is sequenced in the same call, so a follower cannot be withdrawn from it.
@@ -217,12 +215,12 @@ Buffer GroupWrite::merge_blocks() const {
   return merged;
 }
 
-void GroupWrite::handle_commit(const CommitReply& reply, const Result<>& result) {
-  group_.raise_snapshot_clock(reply.snapshot_epoch);
-  const PrimaryLocator& locator = group_.get_stream().get_locator();
+void GroupWrite::handle_commit(const MutationOutcome& outcome) {
+  const Result<>& result = outcome.result;
+  group_.raise_snapshot_clock(outcome.snapshot_epoch);
   trace_.commit_time = group_.get_context().pool.get_time();
-  trace_.primary_node_id = locator.get_likely_primary().node_id;
-  trace_.commit = group_.get_stream().get_trace();
+  trace_.primary_node_id = outcome.primary_node_id;
+  trace_.commit = outcome.trace;
   group_.get_context().pool.record_commit_latency(trace_.commit_time - trace_.sequence_time);
 
   // After kNoSpace the blocks hold either version, since an earlier copy may have committed.
@@ -292,8 +290,8 @@ bool GroupWrite::try_trim_zeroed_blocks() {
   }
   group_.commit_mutation(
       {.kind = Mutation::Kind::kTrim, .blocks = {first, end - first}},
-      [this](const CommitReply& reply, const Result<>& /*result*/) {
-        group_.raise_snapshot_clock(reply.snapshot_epoch);
+      [this](const MutationOutcome& outcome) {
+        group_.raise_snapshot_clock(outcome.snapshot_epoch);
         on_done_({});
       },
       is_deferrable_);

@@ -59,7 +59,7 @@ class GroupWrite {
   void commit_if_fetched();
   void collect_followers();
   Buffer merge_blocks() const;
-  void handle_commit(const CommitReply& reply, const Result<>& result);
+  void handle_commit(const MutationOutcome& outcome);
   // Copies the bytes that `later` shares with this write from the committed entry of `entry_owner`
   // into `data_`. Does nothing unless `later` arrived after this write.
   void adopt_overlap(const GroupWrite& later, const GroupWrite& entry_owner);

@@ -27,6 +27,12 @@ void GatewayMetrics::record_write(CompletedWrite&& write) {
   schedule_measurement();
 }
 
+void GatewayMetrics::add_event_counts(const EventCounts& counts) {
+  events_.hedged_read_count += counts.hedged_read_count;
+  events_.takeover_request_count += counts.takeover_request_count;
+  events_.handoff_count += counts.handoff_count;
+}
+
 void GatewayMetrics::schedule_measurement() {
   if (measurement_timer_.is_pending()) {
     return;
@@ -58,7 +64,7 @@ void GatewayMetrics::measure_write(CompletedWrite& write) {
   const StallDetector& stalls = loop_.get_stall_detector();
   write.reply_time = stalls.get_departure_time(write.reply_time);
   const WriteStages stages(write);
-  counters_.set_written_bytes(counters_.written_bytes() + write.size_bytes);
+  written_bytes_ += write.size_bytes;
   latencies_[kWrite].record(write.get_latency());
   activities_.record_write(write);
   latencies_[kQueue].record(stages.queue);
@@ -86,7 +92,11 @@ void GatewayMetrics::measure_write(CompletedWrite& write) {
 
 proto::GatewayStatistics GatewayMetrics::get_statistics() const {
   const StallDetector& stalls = loop_.get_stall_detector();
-  proto::GatewayStatistics statistics = counters_;
+  proto::GatewayStatistics statistics;
+  statistics.set_hedged_read_count(events_.hedged_read_count);
+  statistics.set_takeover_request_count(events_.takeover_request_count);
+  statistics.set_handoff_count(events_.handoff_count);
+  statistics.set_written_bytes(written_bytes_);
   statistics.set_read_count(latencies_[kRead].get_count());
   statistics.set_write_count(latencies_[kWrite].get_count());
   statistics.set_event_loop_stall_count(stalls.get_stall_count());

@@ -17,16 +17,23 @@ namespace steadydisk {
 
 class GatewayMetrics {
  public:
+  struct EventCounts {
+    uint64_t hedged_read_count = 0;
+    uint64_t takeover_request_count = 0;
+    uint64_t handoff_count = 0;
+  };
+
   explicit GatewayMetrics(EventLoop& loop) : loop_(loop) {}
 
   // `reply_time` must be the present time.
   void record_read(CompletedRead&& read);
   void record_write(CompletedWrite&& write);
-  void count_hedged_read() { counters_.set_hedged_read_count(counters_.hedged_read_count() + 1); }
-  void count_takeover_request() {
-    counters_.set_takeover_request_count(counters_.takeover_request_count() + 1);
-  }
-  void count_handoff() { counters_.set_handoff_count(counters_.handoff_count() + 1); }
+  void count_hedged_read() { ++events_.hedged_read_count; }
+  void count_takeover_request() { ++events_.takeover_request_count; }
+  void count_handoff() { ++events_.handoff_count; }
+  // These move a request loop's counts to the control loop.
+  EventCounts take_event_counts() { return std::exchange(events_, {}); }
+  void add_event_counts(const EventCounts& counts);
 
   proto::GatewayStatistics get_statistics() const;
   // Adds the statistics, and a bounded part of what the manager lacks about each volume.
@@ -47,7 +54,8 @@ class GatewayMetrics {
   EventLoop& loop_;
   std::array<LatencyHistogram, kStageNames.size()> latencies_;
   VolumeActivityTable activities_;
-  proto::GatewayStatistics counters_;
+  EventCounts events_;
+  uint64_t written_bytes_ = 0;
 
   // A stall of the loop is known only once its iteration has ended, so these wait for the timer.
   std::vector<CompletedRead> unmeasured_reads_;

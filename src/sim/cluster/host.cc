@@ -186,12 +186,19 @@ void GatewayHost::create_daemon() {
         &network_threads_.emplace(get_process(), runtime.network, thread_count, kAlternating)
              .network;
   }
+  std::vector<LoopThread*> request_threads;
+  while (request_threads.size() < get_environment().scenario.gateway_loop_count) {
+    request_threads.push_back(&get_thread(request_threads.size()));
+  }
+  spread_policy_.emplace(get_process(), SpreadPolicy::make_alternating_options());
   gateway_ = start_gateway(runtime, state_file_,
                            GatewayOptions{.name = get_name(),
                                           .manager_addresses = get_environment().manager_addresses,
                                           .location = get_location(),
                                           .client_tracker = ledger.get(),
-                                          .key_cache = &key_cache_},
+                                          .key_cache = &key_cache_,
+                                          .request_threads = request_threads,
+                                          .spread_policy = &*spread_policy_},
                            make_fatal_error_handler());
   client_registry_ = std::move(ledger);
 }

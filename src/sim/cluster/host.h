@@ -9,6 +9,7 @@
 #include "encryption/provider/key_provider.h"
 #include "frontend/nbd/client_registry.h"
 #include "gateway/gateway.h"
+#include "gateway/group/spread_policy.h"
 #include "io/profiled_network.h"
 #include "manager/manager.h"
 #include "node/node.h"
@@ -158,6 +159,7 @@ class GatewayHost final : public Host {
   MemoryKeyCache key_cache_;
   std::unique_ptr<nbd::ClientRegistry> client_registry_;
   std::optional<SimulatedNetworkThreads> network_threads_;
+  std::optional<SpreadPolicy> spread_policy_;
   std::unique_ptr<Gateway> gateway_;
   std::vector<Callback<>> crash_handlers_;
 };

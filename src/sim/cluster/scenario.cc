@@ -210,6 +210,10 @@ Scenario draw_scenario(Random& random, const FeatureSet& required_features) {
   } else if (random.draw_chance(kEncryptionProbability)) {
     scenario.features.insert(Feature::kEncryption);
   }
+  if (random.draw_chance(0.5)) {
+    scenario.gateway_thread_count = 0;
+    scenario.gateway_loop_count = draw_one_of(random, {1, 3, 4});
+  }
   return scenario;
 }
 
@@ -224,7 +228,8 @@ std::string format_scenario(const Scenario& scenario) {
       " clones={} reverts={} migrates={} resizes={} regroups={} stripe_size_bytes={}",
       scenario.clones_volumes, scenario.reverts_volumes, scenario.migrates_volumes,
       scenario.resizes_volumes, scenario.regroups_volumes, scenario.layout.stripe_size_bytes);
-  text += fmt::format(" gateway_threads={}", scenario.gateway_thread_count);
+  text += fmt::format(" gateway_threads={} gateway_loops={}", scenario.gateway_thread_count,
+                      scenario.gateway_loop_count);
   if (scenario.has_feature(Feature::kUpgrade)) {
     text += fmt::format(" previous_version={}", scenario.previous_version);
   }

@@ -39,6 +39,9 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, DamageInjecto
   if (!round.faults.empty()) {
     schedule_fault();
   }
+  if (!round.faults.empty() && cluster.get_scenario().gateway_loop_count > 0) {
+    schedule_loop_stall();
+  }
   if (round.damage != Damage::kNone) {
     schedule_damage();
   }
@@ -113,6 +116,22 @@ void FaultInjector::schedule_stall() {
     stall_disks();
     workload_.start_burst();
     schedule_stall();
+  });
+}
+
+// One thread of a gateway stops, while the others continue with what it has sent them.
+void FaultInjector::schedule_loop_stall() {
+  schedule_event(random_.draw_duration(0ns, 400ms), [this] {
+    schedule_event(start_burst(1ms), [this] {
+      Host& host = *draw_element(random_, cluster_.get_gateways());
+      const size_t index = random_.draw_below(host.get_thread_count() + 1);
+      const Duration duration =
+          random_.draw_duration(0ns, draw_one_of<Duration>(random_, {3ms, 30ms, 30ms, 1500ms}));
+      spdlog::info("stall thread {} of {} for {} us", index, host.get_name(), duration / 1us);
+      (index == 0 ? host.get_process() : host.get_thread(index - 1).get_loop())
+          .stall_thread(duration);
+    });
+    schedule_loop_stall();
   });
 }
 

@@ -19,6 +19,7 @@ class FaultInjector {
   void schedule_damage();
   void await_exposed_write(int remaining_attempt_count);
   void schedule_stall();
+  void schedule_loop_stall();
   void schedule_rack_outage();
   void schedule_idle_period();
   // Starts requests, and returns a delay after which some are probably in flight.

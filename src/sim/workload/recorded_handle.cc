@@ -7,6 +7,7 @@
 #include "base/rare_path.h"
 #include "group/types.h"
 #include "sim/history/sector_pattern.h"
+#include "sim/workload/memory_sink.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -91,15 +92,23 @@ void RecordedHandle::write(Interval sectors, bool is_zeroes, Completion on_done)
 
 void RecordedHandle::read(Interval sectors, Completion on_done) {
   sectors = map_sectors(sectors);
+  IoOptions options = options_;
+  std::shared_ptr<MemorySink> sink;
+  if (sectors.end % 3 != 0) {
+    options.read_sink = sink = std::make_shared<MemorySink>(get_byte_count(sectors), sectors.begin);
+  }
   volume_->read(
       get_offset(sectors.begin), get_byte_count(sectors),
-      [this, sectors, read = begin_read(),
+      [this, sectors, sink, read = begin_read(),
        on_done = std::move(on_done)](Result<std::vector<Buffer>> result) mutable {
+        if (result && sink) {
+          sink->complete_result(*result);
+        }
         on_done(finish_read(sectors, read, result.map([](const auto&) {}), [&](Interval labels) {
           return decode_sectors(*result, labels.begin);
         }));
       },
-      options_);
+      options);
 }
 
 void RecordedHandle::query_allocation(Interval sectors, Completion on_done) {
