@@ -2,6 +2,7 @@ add_subdirectory(history)
 add_subdirectory(cluster)
 add_subdirectory(workload)
 add_subdirectory(scenarios)
+add_subdirectory(threaded)
 add_component(sim DEPENDS steadydisk_sim_workload)
 
 add_executable(steadydisk_simulator main.cc)
