@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/result.h"
 #include "client/commit_trace.h"
 #include "gateway/metrics/gateway_metrics.h"
 #include "volume/read_sink.h"

@@ -7,7 +7,7 @@ namespace steadydisk {
 RequestLoops::RequestLoops(Runtime runtime, ClusterId cluster_id,
                            std::span<LoopThread* const> threads, GatewayMetrics& metrics,
                            SpreadPolicy& policy)
-    : runtime_(runtime), metrics_(metrics), policy_(policy) {
+    : runtime_(runtime), metrics_(metrics), policy_(policy), loops_(runtime.loop) {
   for (LoopThread* thread : threads) {
     LoopLink& link = links_.emplace_back(runtime.loop);
     loops_.add_instance(*thread, [&](Runtime thread_runtime) {

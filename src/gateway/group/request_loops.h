@@ -34,7 +34,7 @@ class RequestLoops {
   GatewayMetrics& metrics_;
   SpreadPolicy& policy_;
   std::deque<LoopLink> links_;
-  PerThread<RequestLoop> loops_{runtime_.loop};
+  PerThread<RequestLoop> loops_;
   std::shared_ptr<void> version_subscription_;
 };
 
