@@ -14,11 +14,15 @@ using FormatVersion = uint16_t;
 
 // Of the oldest stored data, of control frames, and of a process that has not joined a cluster.
 inline constexpr FormatVersion kOldestVersion = 1;
-// Of release 0.2.1, and the lowest cluster version at which this release serves volumes.
-inline constexpr FormatVersion kPreviousVersion = 2;
-// Of release 0.3.0. Version 3 is only a layout of the superblock, and never a cluster version.
+// The newest version of each release. Version 3 is only a layout of the superblock.
+inline constexpr FormatVersion kRelease02Version = 2;
 inline constexpr FormatVersion kRelease03Version = 4;
-inline constexpr FormatVersion kNewestVersion = 5;
+inline constexpr FormatVersion kRelease04Version = 5;
+inline constexpr FormatVersion kRelease05Version = 6;
+
+// The lowest cluster version at which guests are served, and the lowest that a peer must support.
+inline constexpr FormatVersion kMinServingVersion = kRelease04Version;
+inline constexpr FormatVersion kNewestVersion = kRelease05Version;
 
 // The release of this program, such as "0.2.0".
 std::string_view get_release();

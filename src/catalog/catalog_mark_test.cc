@@ -37,10 +37,10 @@ TEST(CatalogMarkTest, UnpackedGrantIsTheNearestWithTheStoredBits) {
 
 TEST(CatalogMarkTest, PreviousVersionStoresOnlyThePackedForm) {
   proto::VolumeRecord volume = make_packed_record();
-  EXPECT_FALSE(set_import_unfinished(volume, true, kPreviousVersion));
+  EXPECT_FALSE(set_import_unfinished(volume, true, kRelease02Version));
   EXPECT_EQ(volume.import_version(), kImportVersion);
   // The end of an import must not carry into the bits of the pending grant.
-  EXPECT_TRUE(set_import_unfinished(volume, false, kPreviousVersion));
+  EXPECT_TRUE(set_import_unfinished(volume, false, kRelease02Version));
   EXPECT_EQ(volume.import_version(), 0x6'abcd'1f42);
   EXPECT_FALSE(volume.has_catalog_mark());
 }

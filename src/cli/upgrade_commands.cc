@@ -56,7 +56,7 @@ std::vector<TableRow> make_version_rows(const proto::ClusterStatus& status) {
     rows.push_back({"Release:", fmt::format("{} on {} daemons (supports version {})",
                                             software.first, count, software.second)});
   }
-  if (upgrade.cluster_version() < kPreviousVersion) {
+  if (upgrade.cluster_version() < kRelease02Version) {
     rows.push_back({"Upgrade:", "no node or gateway serves at this version"});
   }
   for (const std::string& blocker : upgrade.blockers()) {

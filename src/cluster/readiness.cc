@@ -144,9 +144,9 @@ Result<> check_serving(const ClusterLayout& layout, bool was_stopped) {
 void finalize_first_version(const ClusterLayout& layout) {
   const ClientConfig managers = layout.get_client_config();
   if (const auto status = get_cluster_status(managers, kProbeTimeouts);
-      status && status->upgrade().cluster_version() < kPreviousVersion) {
+      status && status->upgrade().cluster_version() < kRelease02Version) {
     proto::AdminRequest request;
-    request.mutable_finalize_upgrade()->set_target_version(kPreviousVersion);
+    request.mutable_finalize_upgrade()->set_target_version(kRelease02Version);
     std::ignore = send_admin_request(managers, request, kProbeTimeouts);
   }
 }

@@ -30,7 +30,7 @@ proto::SoftwareVersion get_announced_software(const auto& message) {
 
 // False for the releases before the previous one. Releases 0.2.0 and 0.2.1 have the same version.
 inline bool is_compatible_release(const proto::SoftwareVersion& software) {
-  return software.supported_version() >= kPreviousVersion && software.release() != "0.2.0";
+  return software.supported_version() >= kRelease02Version && software.release() != "0.2.0";
 }
 
 // The version of a control connection: the newest that both ends support.

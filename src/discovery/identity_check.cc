@@ -24,7 +24,7 @@ IdentityCheck::IdentityCheck(Runtime runtime, DaemonIdentity identity,
                              std::vector<std::string> node_addresses, Callback<bool> on_done)
     : loop_(runtime.loop), identity_(std::move(identity)), on_done_(std::move(on_done)) {
   // No node listens at a lower version.
-  if (runtime.versions.get_cluster_version() >= kPreviousVersion) {
+  if (runtime.versions.get_cluster_version() >= kRelease02Version) {
     for (const std::string& address : identity_.select_relays(std::move(node_addresses))) {
       add_relay(runtime, address);
     }

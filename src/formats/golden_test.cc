@@ -54,8 +54,15 @@ TEST(GoldenTest, BinaryVersion4) {
 }
 
 TEST(GoldenTest, BinaryVersion5) {
-  static_assert(kNewestVersion == 5, "add golden files for the new version");
   expect_equal_examples(read_golden_file("binary-5.txt"), make_binary_examples<5>());
+}
+
+// The file has only the examples that differ from those of version 5.
+TEST(GoldenTest, BinaryVersion6) {
+  static_assert(kNewestVersion == 6, "add golden files for the new version");
+  Examples golden = read_golden_file("binary-6.txt");
+  golden.merge(read_golden_file("binary-5.txt"));
+  expect_equal_examples(golden, make_binary_examples<6>());
 }
 
 TEST(GoldenTest, CheckpointVersion5) {
@@ -69,13 +76,14 @@ TEST(GoldenTest, Protobuf) {
   golden.merge(read_golden_file("protobuf-2.txt"));
   golden.merge(read_golden_file("protobuf-2.1.txt"));
   const Examples actual = make_protobuf_examples();
+  golden.merge(read_golden_file("protobuf-4.txt"));
+  golden.merge(read_golden_file("protobuf-4.1.txt"));
   std::erase_if(golden, [&](const auto& entry) {
     return !actual.contains(entry.first) &&
            is_reserved_example(*google::protobuf::DescriptorPool::generated_pool(), entry.first,
                                entry.second);
   });
-  golden.merge(read_golden_file("protobuf-4.txt"));
-  golden.merge(read_golden_file("protobuf-4.1.txt"));
+  golden.merge(read_golden_file("protobuf-6.txt"));
   expect_equal_examples(golden, actual);
 }
 

@@ -26,7 +26,7 @@ class FinalizationTest : public ManagerTest {
 };
 
 TEST_F(FinalizationTest, EachGroupMustHaveBeenCompleteOnce) {
-  install_manager(kPreviousVersion);
+  install_manager(kRelease02Version);
   start_cluster(5);
   create_volumes(1);
   groups_.is_rebuild_paused = true;
@@ -56,7 +56,7 @@ TEST_F(FinalizationTest, DegradedGroupDoesNotPreventTheRiseFromVersion4) {
 }
 
 TEST_F(FinalizationTest, RecoveringMemberPreventsTheRise) {
-  install_manager(kPreviousVersion);
+  install_manager(kRelease02Version);
   start_cluster(3);
   hosts_[1].store.recovering_member_count = 1;
   install_manager(kNewestVersion);
@@ -84,14 +84,14 @@ TEST_F(FinalizationTest, FirstVersionRisesOneStepOnceNoDaemonOfItRuns) {
   for (int attempt = 0; attempt < 2; ++attempt) {
     world_.run_for(5s);
     EXPECT_EQ(get_failure(request), "");
-    EXPECT_EQ(get_status().upgrade().cluster_version(), kPreviousVersion);
+    EXPECT_EQ(get_status().upgrade().cluster_version(), kRelease02Version);
   }
   EXPECT_EQ(get_status().nodes_size(), 1);
 }
 
 // A finalization must see each standby anew, and the leader looks once in each leader_timeout.
 TEST_F(FinalizationTest, WaitsForTheStandbyBeyondTheRequestTimeout) {
-  manager_process_.get_runtime().versions = VersionState(kPreviousVersion);
+  manager_process_.get_runtime().versions = VersionState(kRelease02Version);
   start_cluster(3);
   manager_process_.crash();
   manager_.reset();
@@ -111,7 +111,7 @@ TEST_F(FinalizationTest, WaitsForTheStandbyBeyondTheRequestTimeout) {
   Manager standby(standby_process.get_runtime(), *standby_store, options, report_error);
   world_.run_for(3 * options.leader_timeout);
   ASSERT_EQ(get_status().managers_size(), 2);
-  ASSERT_EQ(get_status().upgrade().cluster_version(), kPreviousVersion);
+  ASSERT_EQ(get_status().upgrade().cluster_version(), kRelease02Version);
 
   const Duration start_time = world_.get_elapsed_time();
   EXPECT_EQ(get_failure("finalize_upgrade {}"), "");

@@ -892,7 +892,7 @@ TEST_F(UnfinalizedJobTest, OutdatedWorkerGetsNoJobAfterTheRise) {
                   .job_listing()
                   .jobs(0)
                   .last_error(),
-              HasSubstr("no worker supports cluster_version=5"));
+              HasSubstr("no worker supports cluster_version=6"));
   FakeWorker current(world_, "current", addresses_);
   world_.run_for(10s);
   EXPECT_THAT(current.jobs, SizeIs(1));

@@ -64,7 +64,7 @@ struct Node::Services {
                                                                     : list_peer_addresses(identity);
                   }),
         memory_monitor(node.runtime_.loop, node.options_, *node.store_, transport, replicas) {
-    context.may_have_former_disk = identity.cluster_version > kPreviousVersion;
+    context.may_have_former_disk = identity.cluster_version > kRelease02Version;
     if (!identity.is_copy(node.options_.file_identity)) {
       replicas.start_replicas({identity.start_count, node.store_->get_journal_sequence()});
     }
@@ -78,7 +78,7 @@ struct Node::Services {
   // A copy from before cluster version 4 names no file, so only a manager can tell it from the
   // original.
   bool may_be_old_copy(const NodeOptions& options) const {
-    return identity.cluster_version > kPreviousVersion && identity.file_identity == 0 &&
+    return identity.cluster_version > kRelease02Version && identity.file_identity == 0 &&
            options.file_identity != 0;
   }
 
@@ -186,7 +186,7 @@ Result<> Node::load_identity() {
   }
   runtime_.versions.raise_cluster_version(identity->cluster_version);
   identity->cluster_version = runtime_.versions.get_cluster_version();
-  if (identity->cluster_version < kPreviousVersion && !store_->list_replicas().empty()) {
+  if (identity->cluster_version < kRelease02Version && !store_->list_replicas().empty()) {
     version_gate_ = std::make_unique<VersionGate>(
         runtime_, options_.manager_addresses, identity->cluster_id, [this] {
           version_gate_.reset();

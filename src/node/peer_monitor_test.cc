@@ -141,7 +141,7 @@ TEST_F(PeerMonitorTest, PingsAllPeersOfASmallCluster) {
 }
 
 TEST_F(PeerMonitorTest, PingsAllPeersUntilTheUpgradeIsFinalized) {
-  add_peers(kFleetPeerCount, kPreviousVersion);
+  add_peers(kFleetPeerCount, kRelease02Version);
   EXPECT_THAT(collect_pinged_ids(5s), SizeIs(kFleetPeerCount));
   client_process_.get_runtime().versions.raise_cluster_version(kNewestVersion);
   collect_pinged_ids(1s);

@@ -39,7 +39,7 @@ class GroupFixture : public testing::Test {
 
   // CTest runs all tests a second time with this variable.
   virtual FormatVersion get_cluster_version() const {
-    return std::getenv("STEADYDISK_TEST_UNFINALIZED") != nullptr ? kPreviousVersion
+    return std::getenv("STEADYDISK_TEST_UNFINALIZED") != nullptr ? kRelease02Version
                                                                  : kNewestVersion;
   }
   virtual Member get_spare() const { return {}; }  // None, or member 5.

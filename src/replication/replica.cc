@@ -653,7 +653,7 @@ void Replica::check_invariants() const {
 // Without the spare and another voter, a reservation shortens no takeover. It would only make this
 // member wait for one of them after a restart.
 void Replica::update_reservation() {
-  if (context_.node.runtime.versions.get_cluster_version() <= kPreviousVersion) {
+  if (context_.node.runtime.versions.get_cluster_version() <= kRelease02Version) {
     return;
   }
   const std::vector<NodeId>& node_ids = context_.node.unreachable_node_ids;

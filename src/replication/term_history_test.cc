@@ -495,7 +495,7 @@ TEST_F(TermHistoryTest, MemberThatDivergesAfterAnEarlierOutageDoesNotRejoin) {
   EXPECT_FALSE(has_data(2, 0, 2));
 }
 
-using UnfinalizedTermHistoryTest = AtClusterVersion<kPreviousVersion, TermHistoryTest>;
+using UnfinalizedTermHistoryTest = AtClusterVersion<kRelease02Version, TermHistoryTest>;
 
 TEST_F(UnfinalizedTermHistoryTest, MemberThatDivergesAfterAnEarlierOutageDoesNotRejoin) {
   begin_earlier_outage();

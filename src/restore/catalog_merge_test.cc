@@ -540,7 +540,7 @@ TEST_F(CatalogMergeTest, MissingMembersOfACloneOfADeletedSnapshotAreNotCreated) 
 }
 
 TEST_F(CatalogMergeTest, AdoptsTheClusterVersionOfItsNodes) {
-  get_catalog().cluster->set_format_version(kPreviousVersion);
+  get_catalog().cluster->set_format_version(kRelease02Version);
   ClusterInventory inventory;
   inventory.registrations[1].set_cluster_version(kNewestVersion);
   EXPECT_EQ(merge_inventory(get_catalog(), inventory, 0, 0).cluster->format_version(),

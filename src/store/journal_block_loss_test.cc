@@ -432,7 +432,7 @@ TEST_P(JournalVersionRiseTest, RiseWritesNoRecordWithoutBlockParity) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, JournalVersionRiseTest,
-                         testing::Values(kPreviousVersion, kJournalParityVersion));
+                         testing::Values(kRelease02Version, kJournalParityVersion));
 
 }  // namespace
 }  // namespace steadydisk

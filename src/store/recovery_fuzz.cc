@@ -35,7 +35,7 @@ void recover_input(std::span<const std::byte> input) {
   StoreTestHarness harness;
   const Geometry& geometry = harness.geometry;
   Superblock superblock{.store_id = 1, .block_count = Geometry::kMinBlockCount};
-  superblock.format_version = std::array{kNewestVersion, kJournalParityVersion, kPreviousVersion,
+  superblock.format_version = std::array{kNewestVersion, kJournalParityVersion, kRelease02Version,
                                          kOldestVersion}[parameters.format_version % 4];
   superblock.journal_start = parameters.journal_start;
   std::vector<std::byte> frame;

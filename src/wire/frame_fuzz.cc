@@ -66,7 +66,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const auto contents = std::as_bytes(std::span(data, size)).subspan(2);
     steadydisk::check_stream(contents, chunk_size);
     for (const auto version :
-         {steadydisk::kOldestVersion, steadydisk::kPreviousVersion, steadydisk::kNewestVersion}) {
+         {steadydisk::kOldestVersion, steadydisk::kRelease02Version, steadydisk::kNewestVersion}) {
       steadydisk::check_stream(steadydisk::wrap_in_frame(contents, data[1], version), chunk_size);
     }
   }

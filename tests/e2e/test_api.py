@@ -89,7 +89,7 @@ def test_volume_lifecycle_with_typed_errors_and_pages(secure):
         connection.sendall(b"GET /metrics HTTP/1.0\r\n\r\n")
         metrics = connection.makefile().read()
     assert f'steadydisk_tenant_provisioned_bytes{{tenant="red"}} {5 * MIB}\n' in metrics
-    assert "steadydisk_cluster_version 5\n" in metrics
+    assert "steadydisk_cluster_version 6\n" in metrics
     assert 'steadydisk_supported_version{role="node",name="node-0",release=' in metrics
 
 

@@ -19,7 +19,7 @@ OLD_BINARY = os.path.abspath(os.environ.get(
     "STEADYDISK_PREVIOUS_BINARY", REPOSITORY / "build/previous-release/steadydisk"))
 RELEASE_0_3_BINARY = os.path.abspath(os.environ.get(
     "STEADYDISK_RELEASE_0_3_BINARY", REPOSITORY / "build/release-0.3/steadydisk"))
-NEWEST_VERSION = 5  # The cluster version that BINARY supports.
+NEWEST_VERSION = 6  # The cluster version that BINARY supports.
 MIB = 1 << 20
 # Only ends a test that hangs. It is far above any expected duration.
 TIMEOUT_SECONDS = 180

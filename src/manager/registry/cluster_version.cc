@@ -38,7 +38,7 @@ void send_cluster_version(const LeaderContext& context, ConnectionId id) {
 }
 
 bool may_serve_daemon(const LeaderContext& context, ConnectionId id) {
-  return context.state.get_cluster_version() >= kPreviousVersion &&
+  return context.state.get_cluster_version() >= kRelease02Version &&
          is_compatible_release(*context.server.find_software(id));
 }
 

@@ -13,7 +13,7 @@ void raise_cluster_version(const LeaderContext& context, FormatVersion version,
 // Tells a node or gateway the cluster version. Call it after the check of its cluster_id.
 void send_cluster_version(const LeaderContext& context, ConnectionId id);
 
-// False below kPreviousVersion, and for a daemon that is older than the previous release.
+// False below kRelease02Version, and for a daemon that is older than the previous release.
 bool may_serve_daemon(const LeaderContext& context, ConnectionId id);
 
 // Fails with kFailedPrecondition while the cluster version is below `version`. `feature` is the

@@ -41,7 +41,7 @@ void RollbackRecorder::record_start(proto::NodeRecord& record, const proto::Regi
     record.clear_former_disk();
   }
   // At an earlier cluster version, a rolled-back voter does not wait for its record.
-  if (is_rolled_back && request.cluster_version() > kPreviousVersion) {
+  if (is_rolled_back && request.cluster_version() > kRelease02Version) {
     drop_inherited_former_disks();
     verified_store_ids_.insert(record.store_id());
     *record.mutable_former_disk()->mutable_mark() = record.mark();

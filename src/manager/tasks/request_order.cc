@@ -198,7 +198,7 @@ bool is_revision_current(const ClusterState& state, uint64_t revision) {
 // An API daemon of release 0.2.1 passes on no expected_revision. It reads the clock when a call
 // arrives, which does not reveal an earlier delay.
 Result<> check_call_without_revision(const ClusterState& state, const Request& request) {
-  if (state.get_cluster_record().format_version() > kPreviousVersion) {
+  if (state.get_cluster_record().format_version() > kRelease02Version) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "this API daemon ignores expected_revision, which cluster_version={} needs; "
                       "upgrade it",

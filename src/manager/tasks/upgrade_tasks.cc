@@ -98,10 +98,10 @@ void add_recovery_blockers(const ClusterState& state, proto::UpgradeStatus& stat
 proto::UpgradeStatus assess_upgrade(const AdminContext& context) {
   proto::UpgradeStatus status;
   status.set_cluster_version(context.state.get_cluster_record().format_version());
-  // No member runs below kPreviousVersion, and the checks for the next version need them.
-  const bool is_serving = status.cluster_version() >= kPreviousVersion;
+  // No member runs below kRelease02Version, and the checks for the next version need them.
+  const bool is_serving = status.cluster_version() >= kRelease02Version;
   status.set_target_version(is_serving ? context.runtime.versions.get_supported_version()
-                                       : kPreviousVersion);
+                                       : kRelease02Version);
   if (status.cluster_version() == status.target_version()) {
     return status;
   }
@@ -185,7 +185,7 @@ class FinalizeTask final : public AdminTask {
       // Those checks bound the wait. With a long leader_timeout they outlast request_timeout.
       return std::nullopt;
     }
-    if (status.cluster_version() < kPreviousVersion &&
+    if (status.cluster_version() < kRelease02Version &&
         context_.get_time() < start_time_ + kConnectionTime) {
       return std::nullopt;
     }

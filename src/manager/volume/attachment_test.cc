@@ -213,7 +213,7 @@ TEST(AttachmentStepTest, EverySequenceOfSevenEventsKeepsTheInvariants) {
 }
 
 TEST(StoredMigrationTest, NextLeaderLoadsEachOutcomeAndCancelsAPendingOne) {
-  for (const FormatVersion version : {kPreviousVersion, kNewestVersion}) {
+  for (const FormatVersion version : {kRelease02Version, kNewestVersion}) {
     for (const OutcomeCase& row : list_outcome_cases()) {
       Record record = apply_events(row.events);
       store_migration(record, version);
@@ -229,7 +229,7 @@ TEST(StoredMigrationTest, FieldsOfVersion2NeverContradictTheOutcome) {
   for (const OutcomeCase& row : list_outcome_cases()) {
     Record record = apply_events(row.events);
     const uint64_t attachment_id = compute_attachment_id(record);
-    store_migration(record, kPreviousVersion);
+    store_migration(record, kRelease02Version);
     record.clear_migration();
     record.clear_last_standby_grant();
     record.clear_attachment_digest();
@@ -252,7 +252,7 @@ TEST(StoredMigrationTest, ChangeByThePreviousReleaseReplacesAStoredHandover) {
   };
   for (const auto& [change, expected_outcome] : changes) {
     Record record = apply_events({kAttach, kRequest, kStart, kFinish, kCommit});
-    store_migration(record, kPreviousVersion);
+    store_migration(record, kRelease02Version);
     ASSERT_TRUE(google::protobuf::TextFormat::MergeFromString(change, &record));
     load_migration(record);
     EXPECT_EQ(find_outcome(record), expected_outcome) << change;

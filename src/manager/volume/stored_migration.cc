@@ -94,7 +94,7 @@ void store_migration(proto::VolumeRecord& record, FormatVersion cluster_version)
   record.clear_abort_grant();
   record.clear_late_abort_grant();
   record.clear_grant_without_handover();
-  if (cluster_version <= kPreviousVersion) {
+  if (cluster_version <= kRelease02Version) {
     write_version_2_outcome(record);
   }
   record.set_attachment_digest(compute_attachment_digest(record));

@@ -46,7 +46,7 @@ void disown_unverified_versions(MemberContext& context, const GroupState& state)
   const std::vector<LogPosition> terms = state.list_known_terms();
   log.learn_history(terms, state.head.position.index);
   if (log.get_applied_index() <= kBaseIndex || find_term(terms, log.get_commit_index()) ||
-      context.node.runtime.versions.get_cluster_version() <= kPreviousVersion) {
+      context.node.runtime.versions.get_cluster_version() <= kRelease02Version) {
     return;
   }
   context.update_metadata([&](ReplicaMetadata& metadata) {

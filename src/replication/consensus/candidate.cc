@@ -111,7 +111,7 @@ void Candidate::request_log_tail(const Member& voter) {
   const NodeContext& node = context_.node;
   if (node.get_time() >= next_tail_request_time_ && !context_.get_metadata().restart &&
       !node.is_store_backlogged() && node.store.get_space_level() == SpaceLevel::kAvailable &&
-      node.runtime.versions.get_cluster_version() > kPreviousVersion) {
+      node.runtime.versions.get_cluster_version() > kRelease02Version) {
     next_tail_request_time_ = node.get_time() + kTailRequestInterval;
     node.transport.send_to_peer(
         voter.node_id, LogPositionReply{.header = context_.make_header(voter.id),

@@ -54,7 +54,7 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
   };
 
   CommandOverlapTest() : RestoreEvidenceFixture(3) {
-    select_cluster_version(random_.draw_chance(0.5) ? kPreviousVersion : kNewestVersion);
+    select_cluster_version(random_.draw_chance(0.5) ? kRelease02Version : kNewestVersion);
   }
 
   void SetUp() override {

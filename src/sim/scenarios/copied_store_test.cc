@@ -189,7 +189,7 @@ INSTANTIATE_TEST_SUITE_P(Clusters, RetiredCopiedStoreTest,
 class UnfinalizedCopyTest : public CopiedStoreTest {
  protected:
   void SetUp() override {
-    select_cluster_version(kPreviousVersion);
+    select_cluster_version(kRelease02Version);
     CopiedStoreTest::SetUp();
   }
 };

@@ -421,7 +421,7 @@ TEST_F(ExportNameTest, GatewayRevealsARestoreThatLosesTheAttachmentOfASnapshot) 
 
 class UpgradedExportNameTest : public ExportNameTest {
  protected:
-  UpgradedExportNameTest() { select_cluster_version(kPreviousVersion); }
+  UpgradedExportNameTest() { select_cluster_version(kRelease02Version); }
 
   // The ledger takes the proxy's close for the end of its client.
   void lose_proxied_connection(const std::string& name, size_t gateway_index = 0) {

@@ -25,7 +25,7 @@ constexpr const char* kCreateSnapshotRequest = "create_snapshots { snapshot: 's'
 // ledger decides. ExportNameTest covers cluster version 4.
 class FormerClientTest : public ClusterFixture {
  protected:
-  FormerClientTest() : ClusterFixture(3) { select_cluster_version(kPreviousVersion); }
+  FormerClientTest() : ClusterFixture(3) { select_cluster_version(kRelease02Version); }
 
   // Null if the gateway refuses the client.
   std::unique_ptr<Volume> connect_client(uint32_t process_id, const std::string& name = "v",

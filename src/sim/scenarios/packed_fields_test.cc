@@ -15,10 +15,10 @@ namespace {
 class PackedFieldsTest : public RestoreEvidenceFixture {
  protected:
   void SetUp() override {
-    restart_manager(kPreviousVersion);
+    restart_manager(kRelease02Version);
     ASSERT_NO_FATAL_FAILURE(RestoreEvidenceFixture::SetUp());
     restart_manager(kNewestVersion);
-    ASSERT_EQ(get_status().upgrade().cluster_version(), kPreviousVersion);
+    ASSERT_EQ(get_status().upgrade().cluster_version(), kRelease02Version);
   }
   Host& get_manager() { return *cluster.get_managers().front(); }
   void restart_manager(FormatVersion version) {

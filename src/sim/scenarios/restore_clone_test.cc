@@ -96,7 +96,7 @@ TEST_F(RestoreCloneTest, NodesThatOnlyAnOlderReleaseHasHeardMayHoldAClone) {
 // Only such a cluster can return to release 0.2.0.
 class UnfinalizedRestoreCloneTest : public RestoreCloneTest {
  protected:
-  UnfinalizedRestoreCloneTest() { select_cluster_version(kPreviousVersion); }
+  UnfinalizedRestoreCloneTest() { select_cluster_version(kRelease02Version); }
 };
 
 TEST_F(UnfinalizedRestoreCloneTest, CloneOfAManagerThatWasRolledBackKeepsItsOrigin) {

@@ -834,7 +834,7 @@ TEST_P(RestoreJointRevertTest, ForcedDetachOfASilentVolumeDoesNotHideItsPrepared
 
 INSTANTIATE_TEST_SUITE_P(AreRevertedNodesDown, RestoreJointRevertTest,
                          testing::Combine(testing::Bool(),
-                                          testing::Values(kPreviousVersion, kNewestVersion)));
+                                          testing::Values(kRelease02Version, kNewestVersion)));
 
 // The snapshots have different epochs, as those of an imported cut do.
 class RestoreJointRevertEpochsTest : public RestoreJointRevertTest {};
@@ -861,7 +861,7 @@ TEST_P(RestoreJointRevertEpochsTest, EachVolumeIsRevertedToItsOwnEpoch) {
 
 INSTANTIATE_TEST_SUITE_P(AreRevertedNodesDown, RestoreJointRevertEpochsTest,
                          testing::Combine(testing::Bool(),
-                                          testing::Values(kPreviousVersion, kNewestVersion)));
+                                          testing::Values(kRelease02Version, kNewestVersion)));
 
 TEST_F(RestoreEvidenceTest, UncommittedDeletionInAnOlderLogDoesNotRepeatTheMerge) {
   ASSERT_TRUE(create_snapshot("s"));

@@ -112,7 +112,7 @@ class RestoreGrantTest : public RestoreEvidenceFixture {
 // Only such a cluster can return to release 0.2.0.
 class UnfinalizedRestoreGrantTest : public RestoreGrantTest {
  protected:
-  UnfinalizedRestoreGrantTest() { select_cluster_version(kPreviousVersion); }
+  UnfinalizedRestoreGrantTest() { select_cluster_version(kRelease02Version); }
 };
 
 TEST_F(RestoreGrantTest, FirstMigrationAfterAnUpgradeLeavesASourceThatHasJustPaused) {

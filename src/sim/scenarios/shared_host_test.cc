@@ -10,7 +10,7 @@ namespace {
 // Two of the three voters share a host, as release 0.2.0 could place them.
 class UnfinalizedSharedHostTest : public ClusterFixture {
  protected:
-  UnfinalizedSharedHostTest() : ClusterFixture(3) { select_cluster_version(kPreviousVersion); }
+  UnfinalizedSharedHostTest() : ClusterFixture(3) { select_cluster_version(kRelease02Version); }
 
   void move_node_1_to_host_of_node_0() {
     const std::array<Host*, 2> hosts{cluster.get_managers()[0].get(), cluster.get_nodes()[1].get()};

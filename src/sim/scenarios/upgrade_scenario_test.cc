@@ -16,12 +16,12 @@ class UpgradeScenarioTest : public ClusterFixture {
   UpgradeScenarioTest() : ClusterFixture(4) {}
 
   void SetUp() override {
-    install_on_all_hosts(kPreviousVersion);
+    install_on_all_hosts(kRelease02Version);
     ClusterFixture::SetUp();
     volume.reset();
     install_on_all_hosts(kNewestVersion);
     ASSERT_EQ(wait_until_healthy(), std::nullopt);
-    ASSERT_EQ(get_status().upgrade().cluster_version(), kPreviousVersion);
+    ASSERT_EQ(get_status().upgrade().cluster_version(), kRelease02Version);
   }
 
   static void restart_host(Host& host, FormatVersion version = kNewestVersion) {
@@ -53,7 +53,7 @@ TEST_F(UpgradeScenarioTest, AbsentOrOldDaemonPreventsTheRise) {
   for (Host* host : std::initializer_list<Host*>{&node, &get_gateway(1)}) {
     host->crash(CrashKind::kPowerLoss);
     EXPECT_THAT(finalize_upgrade(), HasSubstr("started or removed: " + host->get_name()));
-    restart_host(*host, kPreviousVersion);
+    restart_host(*host, kRelease02Version);
     EXPECT_THAT(finalize_upgrade(), HasSubstr("older release: " + host->get_name()));
     restart_host(*host);
   }
@@ -63,7 +63,7 @@ TEST_F(UpgradeScenarioTest, AbsentOrOldDaemonPreventsTheRise) {
 
 TEST_F(UpgradeScenarioTest, DelayedDetachIsRefusedByTheManagersOfBothReleases) {
   RequestDelayer delayer(cluster);
-  for (const FormatVersion version : {kNewestVersion, kPreviousVersion}) {
+  for (const FormatVersion version : {kNewestVersion, kRelease02Version}) {
     restart_host(manager, version);
     world.run_for(5s);
     const uint64_t expired_count = rare_path_counter<"manager.expired_request">;
@@ -81,7 +81,7 @@ TEST_F(UpgradeScenarioTest, AbsentOrOldStandbyManagerPreventsTheRise) {
   ViolationLog violations;
   Environment environment{world, cluster.get_scenario(), violations, {}, [](Host&, MessageType) {}};
   ManagerHost standby(environment, "standby", cluster.get_etcd());
-  restart_host(standby, kPreviousVersion);
+  restart_host(standby, kRelease02Version);
   EXPECT_THAT(finalize_upgrade(), HasSubstr("managers run an older release: standby"));
   restart_host(standby);
   world.run_for(5s);
@@ -101,7 +101,7 @@ TEST_F(UpgradeScenarioTest, StandbyThatHasJustStoppedPreventsTheRise) {
   ASSERT_EQ(get_status().upgrade().blockers_size(), 0);
   standby.crash(CrashKind::kKill);
   EXPECT_FALSE(execute_request("finalize_upgrade {}"));
-  EXPECT_EQ(get_status().upgrade().cluster_version(), kPreviousVersion);
+  EXPECT_EQ(get_status().upgrade().cluster_version(), kRelease02Version);
 }
 
 TEST_F(UpgradeScenarioTest, DaemonsRememberTheVersionWithoutAManager) {
@@ -202,7 +202,7 @@ TEST_F(UpgradeScenarioTest, CatalogRestoreDoesNotLowerTheVersion) {
     world.run_for(1s);
     cluster.get_etcd().set_items(backup);
 
-    restart_host(manager, kPreviousVersion);
+    restart_host(manager, kRelease02Version);
     world.run_for(10s);
     EXPECT_EQ(get_status().nodes(0).state(), "down");
 

@@ -93,7 +93,7 @@ TEST_F(Version4WrongDiskTest, RightDisksServeAfterASecondRestart) {
 
 class UnfinalizedWrongDiskTest : public WrongDiskTest {
  protected:
-  UnfinalizedWrongDiskTest() { select_cluster_version(kPreviousVersion); }
+  UnfinalizedWrongDiskTest() { select_cluster_version(kRelease02Version); }
 };
 
 TEST_F(UnfinalizedWrongDiskTest, VolumeServesOnceTwoNodesHaveTheirRightDisksAgain) {
