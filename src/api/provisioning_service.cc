@@ -605,7 +605,6 @@ class ProvisioningService final : public v1::Provisioning::Service {
     if constexpr (requires { input.id(); }) {
       request.set_subject_id(input.id());
     }
-    // Every object is newer than revision 0, so a manager of release 0.2.1 refuses that too.
     if constexpr (requires { input.expected_revision(); }) {
       request.mutable_issue_clock()->set_next_id(input.expected_revision());
       request.mutable_issue_clock()->set_is_expected_revision(true);

@@ -43,16 +43,7 @@ grpc::Status RequestForwarder::forward_request(const grpc::ServerContext& contex
     return admission.error();
   }
   *request.mutable_caller() = **admission;
-  grpc::Status status = send_request(context, *admission, std::move(request), reply);
-  // A manager of release 0.2.1 reports no revision.
-  if (status.ok() && reply.revision() == 0) {
-    proto::AdminRequest clock_request;
-    clock_request.mutable_get_catalog_clock();
-    proto::AdminReply clock_reply;
-    status = send_request(context, *admission, std::move(clock_request), clock_reply);
-    reply.set_revision(clock_reply.catalog_clock().next_id());
-  }
-  return status;
+  return send_request(context, *admission, std::move(request), reply);
 }
 
 tl::expected<RequestForwarder::Admission, grpc::Status> RequestForwarder::admit_call(

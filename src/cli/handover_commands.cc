@@ -3,7 +3,6 @@
 #include "cli/command.h"
 #include "cli/export_output.h"
 #include "cli/output.h"
-#include "cluster/socket_probe.h"
 
 namespace steadydisk {
 namespace {
@@ -14,7 +13,6 @@ struct HandoverArguments {
   std::vector<std::string> names;
   std::string name;
   std::string gateway;
-  std::string socket_path;
   bool is_aborted = false;
   bool is_forced = false;
   bool forgets_clients = false;
@@ -67,11 +65,7 @@ Result<> run_forget_clients(const CommandContext& context, const HandoverArgumen
   proto::AdminRequest request;
   request.mutable_forget_clients()->set_gateway(arguments.name);
   request.mutable_forget_clients()->set_all_gateways(arguments.selects_all_gateways);
-  const Result<> result =
-      arguments.socket_path.empty()
-          ? context.send_request(std::move(request)).map([](const proto::AdminReply& /*reply*/) {})
-          : forget_nbd_clients(arguments.socket_path, arguments.name);
-  return result.map([&] {
+  return context.send_request(std::move(request)).map([&](const proto::AdminReply& /*reply*/) {
     if (context.is_json) {
       print_json({{"forgotten", arguments.selects_all_gateways ? "*" : arguments.name}});
     }
@@ -94,14 +88,9 @@ void add_handover_commands(CLI::App& volume_group, CLI::App& gateway_group,
 
   forget.footer("");
   CLI::App& scope = *forget.add_option_group("Scope")->require_option(1);
-  scope.add_option("NAME", arguments->name, "The gateway, or with --socket an export");
-  CLI::Option* all_flag = scope.add_flag("--all", arguments->selects_all_gateways,
-                                         "Every gateway, including those that join later");
-  forget
-      .add_option("--socket", arguments->socket_path,
-                  "The gateway's NBD socket, for clients from before `upgrade finalize`")
-      ->type_name("PATH")
-      ->excludes(all_flag);
+  scope.add_option("NAME", arguments->name, "The gateway");
+  scope.add_flag("--all", arguments->selects_all_gateways,
+                 "Every gateway, including those that join later");
   migrate.add_option("NAME", arguments->names)->required()->check(name_validator);
   fence.add_option("NAME", arguments->name)->required()->check(name_validator);
   CLI::App& action = *migrate.add_option_group("Action")->require_option(1);

@@ -123,17 +123,6 @@ Result<Standbys> wait_for_standbys(const CommandContext& context, const StandbyA
         return make_error(ErrorCode::kFailedPrecondition,
                           "{}. It keeps trying, until `steadydisk standby remove`", error);
       }
-      if (arguments.requester_id != 0 && error.find(kOutdatedWorkerMessage) != std::string::npos) {
-        return make_error(ErrorCode::kUnsupportedVersion, "{}", error);
-      }
-      // Release 0.3.0 ignores the request, so its worker would advise this command for ever.
-      if (!arguments.snapshot.empty() && !standby.is_request_pending() &&
-          error.find(fmt::format("--from {}`", arguments.snapshot)) != std::string::npos) {
-        return make_error(ErrorCode::kUnsupportedVersion,
-                          "standby '{}' cannot be advanced to snapshot '{}' by a manager of "
-                          "release 0.3.0; upgrade the managers, and repeat the command",
-                          standby.name(), arguments.snapshot);
-      }
       show_error(error);
     }
   }

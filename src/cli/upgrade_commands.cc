@@ -33,6 +33,10 @@ Result<> run_finalize(const CommandContext& context, bool forgets_clients) {
         const uint32_t version = reply.status().upgrade().cluster_version();
         context.is_json ? print_json({{"cluster_version", version}})
                         : fmt::print("the cluster version is {}\n", version);
+        if (version < kNewestVersion) {
+          fmt::print(stderr, "note: repeating the command raises it further, up to version {}\n",
+                     kNewestVersion);
+        }
         if (!forgets_clients && previous_version < kExportTokenVersion &&
             version >= kExportTokenVersion) {
           fmt::print(stderr,
@@ -56,8 +60,9 @@ std::vector<TableRow> make_version_rows(const proto::ClusterStatus& status) {
     rows.push_back({"Release:", fmt::format("{} on {} daemons (supports version {})",
                                             software.first, count, software.second)});
   }
-  if (upgrade.cluster_version() < kRelease02Version) {
-    rows.push_back({"Upgrade:", "no node or gateway serves at this version"});
+  if (upgrade.cluster_version() < kMinServingVersion) {
+    rows.push_back(
+        {"Upgrade:", fmt::format("no volume is served below version {}", kMinServingVersion)});
   }
   for (const std::string& blocker : upgrade.blockers()) {
     rows.push_back({"Upgrade:", blocker});

@@ -84,6 +84,7 @@ class FakeNodes {
   std::function<std::optional<Rejection::Reason>(NodeId, const Message&)> find_refusal;
   // Runs on each reply, and may change it. Returns false to drop it.
   std::function<bool(NodeId, Message&)> filter_reply;
+  std::function<void(Channel&, const Message&)> on_other_message = [](Channel&, const Message&) {};
   std::map<NodeId, size_t> data_read_counts;
   size_t takeover_count = 0;
 
@@ -105,6 +106,7 @@ class FakeNodes {
       reply = answer_request(id, message, *read);
       delay = read->kind == ReadRequest::Kind::kConfirm ? 0s : delay;
     } else {
+      on_other_message(channel, message);
       return;
     }
     if (!filter_reply || filter_reply(id, reply)) {

@@ -193,7 +193,7 @@ void NodeLink::send_probe(Instant now, Duration min_interval, bool has_padding) 
   probe_time_ = now;
   const auto token = static_cast<uint64_t>(now.time_since_epoch().count());
   is_probe_pending_ =
-      (has_padding || needs_padding()) && direct_.dialer.get_version() >= Echo().get_min_version()
+      has_padding || needs_padding()
           ? send_message(direct_, Echo{token, Buffer::allocate_zeroed(kPaddingBytes)})
           : send_message(direct_, pool_.contention_.make_ping(token, now));
 }

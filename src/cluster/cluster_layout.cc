@@ -171,15 +171,12 @@ Result<> ClusterLayout::choose_addresses() {
 }
 
 std::vector<ProcessId> ClusterLayout::list_process_ids() const {
-  // Another program may be release 0.2.1, which has no worker.
-  const uint32_t worker_count =
-      program_path_ == get_main_program_path() ? manifest_.worker_count : 0;
   std::vector<ProcessId> ids;
   for (const auto& [role, count] : {std::pair{ProcessRole::kEtcd, uint32_t{1}},
                                     {ProcessRole::kManager, manifest_.manager_count},
                                     {ProcessRole::kNode, manifest_.node_count},
                                     {ProcessRole::kGateway, manifest_.gateway_count},
-                                    {ProcessRole::kWorker, worker_count}}) {
+                                    {ProcessRole::kWorker, manifest_.worker_count}}) {
     for (uint32_t index = 0; index < count; ++index) {
       ids.push_back({role, index});
     }

@@ -120,8 +120,7 @@ Result<std::vector<std::string>> prepare_command(const ClusterLayout& layout, Pr
   const std::filesystem::path config_path = layout.get_config_path(id);
   std::vector<std::string> command = {layout.get_program_path(), id.get_role_name(), "--config",
                                       config_path};
-  // Release 0.2.1 refuses this setting, so the file omits it.
-  if (id.role == ProcessRole::kGateway && layout.get_program_path() == get_main_program_path()) {
+  if (id.role == ProcessRole::kGateway) {
     command.push_back("--vhost-user-directory=" + layout.get_vhost_user_directory(id).string());
   }
   for (const auto& [key, value] : get_overrides(layout.get_manifest(), id.role)) {

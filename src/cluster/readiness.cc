@@ -78,6 +78,10 @@ Result<> check_status(const ClusterLayout& layout, const proto::ClusterStatus& s
       return make_error(ErrorCode::kUnavailable, "{} is not up", id.get_name());
     }
   }
+  // Its volumes wait for `upgrade finalize`, which needs the running processes.
+  if (status.upgrade().cluster_version() < kMinServingVersion) {
+    return {};
+  }
   // A full cluster must start, or nothing could free its space.
   const bool is_only_full =
       status.unavailable_group_count() == 0 && !status.unavailable_volumes().empty() &&
@@ -134,10 +138,14 @@ Result<> check_serving(const ClusterLayout& layout, bool was_stopped) {
         if (was_stopped) {
           confirm_copied_cluster(layout, status);
         }
-        return check_status(layout, status);
-      })
-      .and_then([&] { return send_admin_request(managers, list_request, kProbeTimeouts); })
-      .and_then([&](const proto::AdminReply& listing) { return check_exports(layout, listing); });
+        Result<> ready = check_status(layout, status);
+        if (!ready || status.upgrade().cluster_version() < kMinServingVersion) {
+          return ready;
+        }
+        return send_admin_request(managers, list_request, kProbeTimeouts)
+            .and_then(
+                [&](const proto::AdminReply& listing) { return check_exports(layout, listing); });
+      });
 }
 
 // The nodes of a cluster of version 1 listen only after `upgrade finalize`. The caller retries.

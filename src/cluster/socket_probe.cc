@@ -103,16 +103,6 @@ Result<std::set<std::string>> list_nbd_exports(const std::filesystem::path& sock
   return names;
 }
 
-Result<> forget_nbd_clients(const std::filesystem::path& socket_path, const std::string& name) {
-  if (const auto reply = send_option(connect_unix_socket(socket_path), nbd::Option::kForgetClients,
-                                     nbd::Packet(name));
-      !reply) {
-    return make_error(reply.error().code, "cannot forget the clients of '{}' through {}: {}", name,
-                      socket_path.string(), reply.error().message);
-  }
-  return {};
-}
-
 Result<NbdConnection> connect_nbd_export(const std::filesystem::path& socket_path,
                                          const std::string& name) {
   NbdConnection connection{connect_unix_socket(socket_path)};

@@ -14,8 +14,6 @@ namespace steadydisk {
 bool can_bind(const std::string& address);
 bool can_connect(const std::string& address);
 Result<std::set<std::string>> list_nbd_exports(const std::filesystem::path& socket_path);
-// Has the gateway admit the former clients of the export `name`.
-Result<> forget_nbd_clients(const std::filesystem::path& socket_path, const std::string& name);
 
 // In the transmission phase, with simple replies. Its socket has no timeout.
 struct NbdConnection {

@@ -11,13 +11,13 @@
 #include <string_view>
 #include <utility>
 
+#include "base/checksum.h"
 #include "base/export_name.h"
-#include "control/export_clients.h"
 
 namespace steadydisk {
 namespace {
 
-// A gateway's catalog record also holds its client ledger, and must fit into a transaction.
+// A gateway's catalog record must fit into a transaction.
 constexpr size_t kMaxMarkBytes = 192 << 10;
 // The latest marks are not compacted, so that their gateway can still clear them.
 constexpr int kUncompactedMarkCount = 256;
@@ -113,6 +113,10 @@ size_t append_mark(proto::ExportMarks& marks, std::span<const NamedExport* const
 }
 
 }  // namespace
+
+uint32_t hash_export_name(std::string_view name) {
+  return static_cast<uint32_t>(compute_hash(std::as_bytes(std::span(name))));
+}
 
 std::vector<NamedExport> list_assigned_exports(uint64_t cluster_id,
                                                const proto::VolumeAssignment& assignment) {

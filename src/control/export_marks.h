@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/export_token.h"
@@ -21,6 +22,8 @@ struct NamedExport {
 
   bool operator==(const NamedExport&) const = default;
 };
+
+uint32_t hash_export_name(std::string_view name);
 
 // The last grant with which the manager knows the volume's writer to have changed. `volume` is a
 // VolumeAssignment or a VolumeRecord.

@@ -113,7 +113,7 @@ void ManagerLink::handle_leader_message(Endpoint& endpoint, const proto::FromMan
   if (leader_ == nullptr) {
     if (!is_compatible_release(message.software())) {
       reopen_channel(endpoint,
-                     fmt::format("it runs the incompatible release {}: upgrade it to 0.2.1 first",
+                     fmt::format("it runs the incompatible release {}: upgrade it to 0.4.0 first",
                                  get_announced_software(message).release()));
       return;
     }

@@ -28,9 +28,9 @@ proto::SoftwareVersion get_announced_software(const auto& message) {
   return message.has_software() ? message.software() : describe_first_release();
 }
 
-// False for the releases before the previous one. Releases 0.2.0 and 0.2.1 have the same version.
+// False for the releases before the previous one.
 inline bool is_compatible_release(const proto::SoftwareVersion& software) {
-  return software.supported_version() >= kRelease02Version && software.release() != "0.2.0";
+  return software.supported_version() >= kMinServingVersion;
 }
 
 // The version of a control connection: the newest that both ends support.

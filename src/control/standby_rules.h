@@ -10,11 +10,8 @@
 namespace steadydisk {
 
 inline constexpr std::string_view kDemotionSnapshotPrefix = "demoted-";
-// The cut_unix_seconds of a job at a demotion, unless its leader is of release 0.3.0. A worker of
-// that release would import any snapshot that its clock places after the real time.
+// The cut_unix_seconds of a job at a demotion.
 inline constexpr int64_t kUnorderedCutUnixSeconds = INT64_MAX;
-inline constexpr std::string_view kOutdatedWorkerMessage =
-    "its worker cannot check the source's backups; upgrade the workers";
 
 inline bool is_demotion_snapshot(std::string_view name) {
   return name.starts_with(kDemotionSnapshotPrefix);

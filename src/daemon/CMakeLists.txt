@@ -1,6 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 add_component(daemon DEPENDS steadydisk_config steadydisk_etcd steadydisk_gateway steadydisk_manager
-                             steadydisk_nbd_ledger steadydisk_worker steadydisk_csi
+                             steadydisk_nbd steadydisk_worker steadydisk_csi
                              steadydisk_node steadydisk_sched steadydisk_tls steadydisk_vhost_user
                              steadydisk_api steadydisk_monitor absl::synchronization
                              nlohmann_json::nlohmann_json

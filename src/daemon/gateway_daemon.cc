@@ -1,7 +1,5 @@
 #include "daemon/gateway_daemon.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
@@ -20,7 +18,6 @@
 #include "daemon/service_manager.h"
 #include "daemon/vhost_user_service.h"
 #include "encryption/locked_key_cache.h"
-#include "frontend/nbd/ledger/ledger_service.h"
 #include "frontend/nbd/server.h"
 #include "frontend/nbd/start_tls_network.h"
 #include "gateway/group/spread_policy.h"
@@ -56,7 +53,8 @@ std::filesystem::path find_bound_path(int listener, const std::filesystem::path&
   return is_inherited ? std::filesystem::path(address.get_unix_path()) : nbd_socket;
 }
 
-// Only root can write the directory of systemd's socket, so the unit provides another under /run.
+// Only a successor of release 0.4.0 uses this file, after a rollback. The directory of systemd's
+// socket is not writable, so the unit provides another under /run.
 std::string get_client_file_path(const std::string& socket_path) {
   const char* directory = is_socket_inherited() ? std::getenv("RUNTIME_DIRECTORY") : nullptr;
   return (directory != nullptr ? std::string(directory) + "/nbd.sock" : socket_path) + ".clients";
@@ -82,40 +80,6 @@ bool is_process_running(uint32_t process_id) {
   }
   pollfd entry{.fd = process.get(), .events = POLLIN};
   return poll(&entry, 1, 0) <= 0;
-}
-
-// Field 22 of /proc/PID/stat. Zero if the gateway may not read that.
-uint64_t read_start_time(const std::string& process) {
-  constexpr size_t kIndexAfterCommand = 20;
-  const std::string text = read_file("/proc/" + process + "/stat").value_or("");
-  const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ');
-  uint64_t start_time = 0;
-  return fields.size() > kIndexAfterCommand &&
-                 absl::SimpleAtoi(fields[kIndexAfterCommand], &start_time)
-             ? start_time
-             : 0;
-}
-
-// Fills in what recognizes the clients of earlier processes.
-Result<> describe_process(LedgerOptions& options) {
-  struct stat process_namespace {};
-  if (stat("/proc/self/ns/pid", &process_namespace) == 0) {
-    options.process_namespace_id = process_namespace.st_ino;
-  }
-  options.start_time = std::max<uint64_t>(read_start_time("self"), 1);
-  // In a new PID namespace, /proc can still be that of the old one.
-  std::error_code error;
-  const bool is_proc_valid =
-      std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
-  options.get_start_time = [is_proc_valid](uint32_t process_id) -> std::optional<uint64_t> {
-    if (!is_process_running(process_id)) {
-      return std::nullopt;
-    }
-    return is_proc_valid ? read_start_time(std::to_string(process_id)) : 0;
-  };
-  return read_file("/proc/sys/kernel/random/boot_id").map([&](std::string boot_id) {
-    options.boot_id = std::move(boot_id);
-  });
 }
 
 // No fsync: a stamp is otherwise only in a guest's memory.
@@ -294,14 +258,14 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
   if (nbd_socket.empty()) {
     nbd_socket = data_directory / "nbd.sock";
   }
-  LedgerOptions ledger_options;
-  if (Result<> described = describe_process(ledger_options); !described) {
-    return described;
+  const Result<std::string> boot_id = read_file("/proc/sys/kernel/random/boot_id");
+  if (!boot_id) {
+    return tl::unexpected(boot_id.error());
   }
   gateway.is_process_running = is_process_running;
   gateway.is_socket_open_at_peer = is_socket_open_at_peer;
-  gateway.boot_id = ledger_options.boot_id;
-  gateway.socket_path = ledger_options.socket_path = std::filesystem::absolute(nbd_socket);
+  gateway.boot_id = *boot_id;
+  gateway.socket_path = std::filesystem::absolute(nbd_socket);
   SpreadPolicy spread_policy(loop, {});
   if (Result<> started = start_threads(**process, *security, spread_policy); !started) {
     return started;
@@ -325,11 +289,6 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
   store_name_cache(data_directory / "addresses.cache");
   const Runtime runtime = (*process)->get_runtime();
   AtomicStateFile state_file(loop, data_directory / "gateway.state");
-  AtomicStateFile client_file(loop, resources->client_file_path,
-                              /*is_volatile=*/true);
-  ledger_options.client_file = &client_file;
-  LedgerService ledger(runtime, std::move(ledger_options));
-  gateway.client_tracker = &ledger;
   const auto audit_log = FileAuditLog::open_log((*process)->get_loop(), audit_log_path);
   if (!audit_log) {
     return tl::unexpected(audit_log.error());
@@ -358,8 +317,7 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
   const auto server = NbdServer::start_server(
       runtime.loop, (*process)->get_transport(), *service,
       successor ? fmt::format("descriptor:{}", resources->nbd_listener.get())
-                : get_nbd_socket_address(nbd_socket),
-      NbdLimits(), &ledger);
+                : get_nbd_socket_address(nbd_socket));
   if (!server) {
     return tl::unexpected(server.error());
   }

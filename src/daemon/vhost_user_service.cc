@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "catalog/record_text.h"
-#include "control/export_marks.h"
 #include "frontend/vhost_user/server.h"
 #include "reload/descriptor_list.h"
 #include "reload/reload.pb.h"
@@ -78,7 +77,7 @@ std::shared_ptr<void> VhostUserService::start_server(UringEventLoop& loop, Versi
   };
   auto state = std::make_shared<State>();
   const auto start_if_supported = [this, &loop, &versions, &volumes, server = &state->server] {
-    if (!*server && !directory_.empty() && versions.get_cluster_version() >= kExportTokenVersion) {
+    if (!*server && !directory_.empty() && versions.get_cluster_version() >= kMinServingVersion) {
       front_end_ = &server->emplace(loop, volumes, directory_);
     }
   };

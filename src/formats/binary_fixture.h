@@ -10,7 +10,6 @@
 #include "store/persistence/log_parity.h"
 #include "store/persistence/superblock.h"
 #include "wire/frame.h"
-#include "wire/version_2.h"
 
 namespace steadydisk {
 
@@ -120,9 +119,12 @@ Examples make_binary_examples() {
                                const auto& description) {
     examples[name] = encode_example<kVersion>(value) + " " + description;
   };
-  visit_alternative_examples<kVersion,
-                             std::conditional_t<(kVersion < 4), version_2::Message, Message>>(
-      add_example);
+  visit_alternative_examples<kVersion, Message>(
+      [&](const std::string& name, const Message& message, const std::string& description) {
+        if (kVersion >= kRelease03Version || !is_message_between_nodes(message.index())) {
+          add_example(name, message, description);
+        }
+      });
   visit_alternative_examples<kVersion, Operation>(add_example);
   visit_alternative_examples<kVersion, Change>(
       [&](const std::string& name, const Change& change, const std::string& description) {
@@ -146,6 +148,5 @@ static_assert(static_cast<int>(Mutation::Kind::kEmpty) == 2);
 static_assert(static_cast<int>(ReadRequest::Kind::kSalvageGaps) == 7);
 static_assert(static_cast<int>(Rejection::Reason::kCorrupt) == 13);
 static_assert(static_cast<int>(SpaceLevel::kExhausted) == 3);
-static_assert(static_cast<int>(version_2::ProbeRequest::Purpose::kFill) == 2);
 
 }  // namespace steadydisk

@@ -33,12 +33,24 @@ void expect_equal_examples(const Examples& golden, const Examples& actual) {
   }
 }
 
+// Without the messages between nodes, which this release refuses below version 4.
+Examples read_readable_examples(const std::string& name) {
+  Examples examples = read_golden_file(name);
+  for (const char* message_name :
+       {"AppendReply", "AppendRequest", "FetchReply", "FetchRequest", "HedgeReply", "HedgeRequest",
+        "InstallRequest", "ProbeReply", "ProbeRequest", "SealReply", "SealRequest", "SpaceNotice",
+        "SpareAppend", "SpareOffer", "VoteReply", "VoteRequest"}) {
+    examples.erase(message_name);
+  }
+  return examples;
+}
+
 TEST(GoldenTest, BinaryVersion1) {
-  expect_equal_examples(read_golden_file("binary-1.txt"), make_binary_examples<1>());
+  expect_equal_examples(read_readable_examples("binary-1.txt"), make_binary_examples<1>());
 }
 
 TEST(GoldenTest, BinaryVersion2) {
-  expect_equal_examples(read_golden_file("binary-2.txt"), make_binary_examples<2>());
+  expect_equal_examples(read_readable_examples("binary-2.txt"), make_binary_examples<2>());
 }
 
 TEST(GoldenTest, StoreVersion3) {

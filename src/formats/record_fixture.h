@@ -73,7 +73,7 @@ std::string get_type_name() {
   const size_t begin = signature.find(kPrefix) + kPrefix.size();
   const std::string name(signature.substr(begin, signature.find_first_of(";]", begin) - begin));
   // Only Clang has the first prefix.
-  return std::string(absl::StripPrefix(absl::StripPrefix(name, "steadydisk::"), "version_2::"));
+  return std::string(absl::StripPrefix(name, "steadydisk::"));
 }
 
 // Calls `function` with the name, a filled value and the description of each alternative of

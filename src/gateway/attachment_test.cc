@@ -2,6 +2,7 @@
 
 #include "gateway/export/gateway_state.pb.h"
 #include "gateway/gateway_fixture.h"
+#include "reload/participants.h"
 
 namespace steadydisk {
 namespace {
@@ -18,6 +19,47 @@ TEST_F(AttachmentTest, RestartsWithoutAManager) {
   EXPECT_EQ(group.fence.attachment, (AttachmentEpoch{1, 2}));
 }
 
+TEST_F(AttachmentTest, NeitherFencesNorOpensBelowTheServingVersion) {
+  proto::GatewayState state;
+  ASSERT_TRUE(state.ParseFromString(state_file.get_contents()));
+  state.set_version(kRelease03Version);
+  state_file.set_contents(state.SerializeAsString());
+  cluster_version = kRelease03Version;
+  restart_gateway();
+  world.run_for(1s);
+  EXPECT_THAT(gateway->open_volume("v1").error().message, testing::HasSubstr("upgrade finalize"));
+  EXPECT_THAT(gateway->list_names(), testing::IsEmpty());
+  EXPECT_FALSE(gateway->get_reload_core()->check_reload_possible());
+  EXPECT_EQ(group.fence.attachment, (AttachmentEpoch{1, 1}));
+
+  proto::FromManager message;
+  message.set_cluster_version(kMinServingVersion);
+  send_from_manager(message);
+  world.run_for(1s);
+  volume = open_volume("v1");
+  EXPECT_TRUE(write_bytes(0, 512, 'a'));
+}
+
+TEST_F(AttachmentTest, StoredLedgerRefusesAPlainNameUntilAManagerSendsItsMarks) {
+  proto::GatewayState state;
+  ASSERT_TRUE(state.ParseFromString(state_file.get_contents()));
+  proto::ExportClient& client = *state.mutable_clients()->add_clients();
+  client.set_export_name("v1");
+  client.set_has_export_ended(true);
+  state_file.set_contents(state.SerializeAsString());
+  // The second start reads the file that the first has saved.
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    restart_gateway();
+    world.run_for(1s);
+    EXPECT_FALSE(open_volume("v1")->admit_client());
+  }
+  assignments.mutable_export_marks();
+  publish_assignments();
+  EXPECT_TRUE(open_volume("v1")->admit_client());
+  ASSERT_TRUE(state.ParseFromString(state_file.get_contents()));
+  EXPECT_THAT(state.clients().clients(), testing::IsEmpty());
+}
+
 TEST_F(AttachmentTest, NeverRepeatsAFenceThatItCouldNotRecord) {
   state_file.get_options().save_error_probability = 1;
   for (const uint64_t restart_count : {2, 3}) {
@@ -29,13 +71,18 @@ TEST_F(AttachmentTest, NeverRepeatsAFenceThatItCouldNotRecord) {
 }
 
 TEST_F(AttachmentTest, RenewsOnlyAfterTheGrantIsDurable) {
-  state_file.get_options().save_error_probability = 1;
+  // The first grant determines the export's token, so it must precede the client.
   assignments.mutable_volumes(0)->set_first_grant(1);
+  publish_assignments();
+  volume = open_volume("v1");
+  const AttachmentEpoch first_attachment = group.fence.attachment;
+  ASSERT_EQ(first_attachment.grant, 1);
+  state_file.get_options().save_error_probability = 1;
   assignments.mutable_volumes(0)->set_grant(2);
   publish_assignments();
   world.run_for(1s);
   EXPECT_TRUE(write_bytes(0, 512, 'a'));
-  EXPECT_EQ(group.fence.attachment, (AttachmentEpoch{1, 1}));
+  EXPECT_EQ(group.fence.attachment, first_attachment);
   EXPECT_THAT(heartbeat.fencing_volume_ids(), ElementsAre(1));
   EXPECT_EQ(heartbeat.typed_alarms_size(), 1);
 

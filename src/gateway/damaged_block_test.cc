@@ -88,6 +88,10 @@ TEST_F(DamagedBlockTest, OverwriteRepairsALastBlockThatIsPartlyOutsideTheVolume)
 }
 
 TEST_F(DamagedBlockTest, WaitingRequestsContinueThroughARenewal) {
+  // The first grant determines the export's token, so it must precede the client.
+  assignments.mutable_volumes(0)->set_first_grant(1);
+  publish_assignments();
+  volume = open_volume("v1");
   await_repair_of_first_block();
   const auto read = start_read(*volume, 0, kBlockSize);
   const auto write = start_write(*volume, 0, 512, 'a');
@@ -96,7 +100,6 @@ TEST_F(DamagedBlockTest, WaitingRequestsContinueThroughARenewal) {
     const auto* commit = std::get_if<CommitReply>(&reply);
     return commit == nullptr || commit->group_id != 1001;
   };
-  assignments.mutable_volumes(0)->set_first_grant(1);
   assignments.mutable_volumes(0)->set_grant(2);
   publish_assignments();
   world.run_for(1s);

@@ -37,12 +37,16 @@ class ManagedGateway final : public Gateway {
   }
 
   std::vector<std::string> list_names() const override {
-    return controller_ ? controller_->get_exports().list_names() : std::vector<std::string>();
+    return controller_ && controller_->check_cluster_version()
+               ? controller_->get_exports().list_names()
+               : std::vector<std::string>();
   }
   Result<std::unique_ptr<Volume>> open_volume(const std::string& name) override {
-    return controller_ ? controller_->get_exports().open_volume(name)
-                       : make_error(ErrorCode::kNotFound,
-                                    "cannot open {}: no manager has answered yet", name);
+    if (!controller_) {
+      return make_error(ErrorCode::kNotFound, "cannot open {}: no manager has answered yet", name);
+    }
+    return controller_->check_cluster_version().and_then(
+        [&] { return controller_->get_exports().open_volume(name); });
   }
   void record_open(const char* action, const std::string& name, const ClientAddress& client,
                    const PeerIdentity* peer) override {
@@ -63,9 +67,6 @@ class ManagedGateway final : public Gateway {
   bool save_users(Callback<> on_saved) override {
     controller_->save_state(std::move(on_saved));
     return true;
-  }
-  FormatVersion get_cluster_version() const override {
-    return runtime_.versions.get_cluster_version();
   }
   void export_ended_uses(const std::vector<ExportToken>& tokens) override {
     controller_->get_exports().get_plain_names().export_ended_uses(tokens);
@@ -139,7 +140,7 @@ class ManagedGateway final : public Gateway {
                         "the manager has cluster_id={}, but the state file has {}",
                         registered.cluster_id(), controller_->get_cluster_id());
     }
-    controller_->handle_registration(registered);
+    controller_->handle_registration();
     return {};
   }
 

@@ -9,6 +9,7 @@
 #include "client/fake_nodes.h"
 #include "control/control.pb.h"
 #include "control/control_frame.h"
+#include "discovery/discovery.pb.h"
 #include "gateway/gateway.h"
 #include "group/layout.h"
 #include "simio/simulated_state_file.h"
@@ -25,6 +26,7 @@ class GatewayTest : public testing::Test {
   using Future = std::shared_ptr<std::optional<Result<Value>>>;
 
   GatewayTest() {
+    nodes.on_other_message = answer_identity_query;
     add_volume(1);
     restart_gateway();
     world.run_for(300ms);
@@ -131,6 +133,7 @@ class GatewayTest : public testing::Test {
   SimulatedWorld world;
   FakeNodes nodes{world};
   FakeGroup& group = nodes.groups[1000];
+  FormatVersion cluster_version = kNewestVersion;
   proto::AssignmentUpdate assignments;
   proto::GatewayHeartbeat heartbeat;
   proto::ReleaseReply release_reply;
@@ -146,6 +149,16 @@ class GatewayTest : public testing::Test {
   std::unique_ptr<Volume> volume;
 
  private:
+  // No other process has the gateway's name.
+  static void answer_identity_query(Channel& channel, const Message& frame) {
+    if (auto message = parse_control_frame<proto::DiscoveryMessage>(frame);
+        message && message->has_identity() &&
+        message->identity().kind() == proto::IdentityMessage::QUERY) {
+      message->mutable_identity()->set_kind(proto::IdentityMessage::ABSENT);
+      channel.send(make_control_frame(*message));
+    }
+  }
+
   void send_assignments() {
     assignments.set_is_full(true);
     assignments.set_revision(assignments.revision() + 1);
@@ -159,6 +172,8 @@ class GatewayTest : public testing::Test {
     manager_channel_ = &channel;
     proto::FromManager message;
     if (request.has_register_gateway()) {
+      message.set_cluster_version(cluster_version);
+      send_from_manager(message);
       message.mutable_gateway_registered()->set_cluster_id(1);
       send_from_manager(message);
       for (NodeId id = 1; id <= FakeNodes::kNodeCount; ++id) {

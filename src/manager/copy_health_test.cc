@@ -186,25 +186,6 @@ TEST_F(CopyHealthTest, EachNodeOfAHostShowsWhetherItCanOpenConnections) {
   }
 }
 
-// A fake node reports no write_stall_seconds, like one of release 0.3.0.
-TEST_F(CopyHealthTest, OlderNodeHasAFaultOnlyIfItsJournalStandsStillAndItsPeersAreFast) {
-  start_cluster(4);
-  world_.run_for(5s);
-  hosts_[0].store.device_delay_us = 5'000'000;
-  hosts_[0].store.is_journal_advancing = true;
-  world_.run_for(6s);
-  EXPECT_EQ(get_node_info(0).fault(), "");
-  for (Host& host : hosts_) {
-    host.store.device_delay_us = 5'000'000;
-    host.store.is_journal_advancing = false;
-  }
-  world_.run_for(6s);
-  EXPECT_EQ(get_node_info(0).fault(), "");
-  hosts_[1].store.device_delay_us = hosts_[2].store.device_delay_us = 0;
-  world_.run_for(1s);
-  EXPECT_EQ(get_node_info(0).fault(), "device");
-}
-
 TEST_F(CopyHealthTest, DeadVoterDoesNotCountBecauseItsPeerOmitsIt) {
   start_cluster(30);
   create_volumes(1);

@@ -46,7 +46,6 @@ struct FakeStore {
   bool refuses_creations = false;
   bool is_device_unreadable = false;
   uint64_t device_delay_us = 0;
-  bool is_journal_advancing = false;
   uint64_t journal_sequence = 0;
   bool pings_only_assigned_peers = false;
   std::set<NodeId> unreachable_node_ids;  // It reports them, and they answer no requested ping.
@@ -229,7 +228,6 @@ class FakeNode {
     heartbeat.mutable_statistics()->set_recovering_member_count(store_.recovering_member_count);
     heartbeat.mutable_statistics()->set_is_device_unreadable(store_.is_device_unreadable);
     heartbeat.mutable_statistics()->set_device_delay_us(store_.device_delay_us);
-    store_.journal_sequence += store_.is_journal_advancing ? 1 : 0;
     heartbeat.mutable_mark()->set_journal_sequence(store_.journal_sequence);
     proto::LinkReport& links = *heartbeat.mutable_links();
     for (const NodeId id : store_.unreachable_node_ids) {

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "catalog/catalog_keys.h"
+#include "control/export_marks.h"
 #include "manager/manager_fixture.h"
 
 namespace steadydisk {
@@ -16,6 +18,46 @@ class FinalizationTest : public ManagerTest {
     restart_manager();
     world_.run_for(10s);
   }
+  // The next manager loads a catalog that a release with `version` has created.
+  void create_catalog(FormatVersion version) {
+    install_manager(version);
+    install_manager(kNewestVersion);
+  }
+  // Restarts the manager on the present catalog, as if it had `version` and `ledger`.
+  void rewrite_catalog(FormatVersion version, const proto::ExportClients& ledger = {}) {
+    manager_process_.crash();
+    world_.run_for(1s);
+    SimulatedEtcd::Items items = etcd_.get_items();
+    const auto edit_record = [&](auto record, const auto& edit) {
+      std::string& value = items.at(make_key(record)).value;
+      ASSERT_TRUE(record.ParseFromString(value));
+      edit(record);
+      value = record.SerializeAsString();
+    };
+    edit_record(proto::ClusterRecord(), [&](auto& record) { record.set_format_version(version); });
+    proto::GatewayRecord gateway;
+    gateway.set_name("gateway");
+    edit_record(gateway, [&](auto& record) {
+      *record.mutable_clients() = ledger;
+      if (version < kExportTokenVersion) {
+        record.clear_export_marks();
+      }
+    });
+    etcd_.set_items(std::move(items));
+    install_manager(kNewestVersion);
+  }
+  bool is_plain_name_refused(const std::string& name, const std::string& arguments = "") {
+    return run_request("attach_volumes { gateway: 'gateway' names: '" + name + "' " + arguments +
+                       "}")
+        .exports(0)
+        .is_plain_name_refused();
+  }
+  // Leaves "v0" attached, and "v1" detached.
+  void create_attachment() {
+    start_cluster(3);
+    create_volumes(2);
+    ASSERT_FALSE(is_plain_name_refused("v0"));
+  }
   void replace_disk(int index) {
     kill_node(index);
     hosts_[index].store = {.id = 100U + index};
@@ -26,7 +68,7 @@ class FinalizationTest : public ManagerTest {
 };
 
 TEST_F(FinalizationTest, EachGroupMustHaveBeenCompleteOnce) {
-  install_manager(kRelease02Version);
+  create_catalog(kRelease02Version);
   start_cluster(5);
   create_volumes(1);
   groups_.is_rebuild_paused = true;
@@ -43,7 +85,7 @@ TEST_F(FinalizationTest, EachGroupMustHaveBeenCompleteOnce) {
 }
 
 TEST_F(FinalizationTest, DegradedGroupDoesNotPreventTheRiseFromVersion4) {
-  install_manager(kRelease03Version);
+  create_catalog(kRelease03Version);
   start_cluster(5);
   create_volumes(1);
   groups_.is_rebuild_paused = true;
@@ -51,12 +93,69 @@ TEST_F(FinalizationTest, DegradedGroupDoesNotPreventTheRiseFromVersion4) {
   hosts_[1].store.recovering_member_count = 1;
   install_manager(kNewestVersion);
   ASSERT_EQ(get_status().upgrade().cluster_version(), kRelease03Version);
-  EXPECT_EQ(get_failure("finalize_upgrade {}"), "");
-  EXPECT_EQ(get_status().upgrade().cluster_version(), kNewestVersion);
+  for (const FormatVersion version : {kMinServingVersion, kNewestVersion}) {
+    EXPECT_EQ(get_failure("finalize_upgrade {}"), "");
+    EXPECT_EQ(get_status().upgrade().cluster_version(), version);
+  }
+}
+
+TEST_F(FinalizationTest, NoVolumeGetsAWriterBelowTheServingVersion) {
+  create_attachment();
+  rewrite_catalog(kRelease03Version);
+  for (const char* request :
+       {"attach_volumes { names: 'v1' gateway: 'gateway' }",
+        "migrate_volumes { names: 'v0' gateway: 'other' }",
+        "change_import { volume: 'v1' snapshot: 's' identity: 'i' size_bytes: 4194304 }"}) {
+    EXPECT_THAT(get_failure(request), HasSubstr("needs cluster_version=5")) << request;
+  }
+}
+
+TEST_F(FinalizationTest, RiseFromVersion2MarksEveryNameExceptThoseOfPresentExports) {
+  create_attachment();
+  rewrite_catalog(kRelease02Version);
+  ASSERT_EQ(get_failure("finalize_upgrade {}"), "");
+  EXPECT_FALSE(is_plain_name_refused("v0"));
+  EXPECT_TRUE(is_plain_name_refused("v1"));
+  ASSERT_EQ(get_failure("forget_clients { all_gateways: true }"), "");
+  install_manager(kNewestVersion);
+  EXPECT_FALSE(is_plain_name_refused("v1"));
+
+  // The confirmation does not cover an export that spans the rise.
+  ASSERT_EQ(get_failure("detach_volumes { names: 'v0' force: true }"), "");
+  EXPECT_TRUE(is_plain_name_refused("v0"));
+}
+
+TEST_F(FinalizationTest, RiseFromVersion2WithAConfirmationMarksOnlyLaterEnds) {
+  create_attachment();
+  rewrite_catalog(kRelease02Version);
+  ASSERT_EQ(get_failure("finalize_upgrade { forget_clients: true }"), "");
+  install_manager(kNewestVersion);
+  EXPECT_FALSE(is_plain_name_refused("v1"));
+  ASSERT_EQ(get_failure("detach_volumes { names: 'v0' force: true }"), "");
+  EXPECT_TRUE(is_plain_name_refused("v0"));
+}
+
+TEST_F(FinalizationTest, StoredLedgerBecomesMarksOnce) {
+  create_attachment();
+  proto::ExportClients ledger;
+  ledger.add_clients()->set_export_name("v0");
+  ledger.mutable_clients(0)->set_has_export_ended(true);
+  ledger.add_clients()->set_export_name("v1");
+  for (const FormatVersion version : {kRelease02Version, kRelease04Version}) {
+    rewrite_catalog(version, ledger);
+    if (version < kMinServingVersion) {
+      ASSERT_EQ(get_failure("finalize_upgrade { forget_clients: true }"), "");
+    }
+    EXPECT_TRUE(is_plain_name_refused("v0"));
+    EXPECT_FALSE(is_plain_name_refused("v1"));
+    EXPECT_FALSE(is_plain_name_refused("v0", "forget_clients: true"));
+    install_manager(kNewestVersion);
+    EXPECT_FALSE(is_plain_name_refused("v0"));
+  }
 }
 
 TEST_F(FinalizationTest, RecoveringMemberPreventsTheRise) {
-  install_manager(kRelease02Version);
+  create_catalog(kRelease02Version);
   start_cluster(3);
   hosts_[1].store.recovering_member_count = 1;
   install_manager(kNewestVersion);
@@ -76,7 +175,7 @@ TEST_F(FinalizationTest, FirstVersionRisesOneStepOnceNoDaemonOfItRuns) {
     start_node(hosts_.size() - 1);
   }
   const char* request = "finalize_upgrade { target_version: 2 }";
-  EXPECT_THAT(get_failure(request), HasSubstr("1 daemons run a release before 0.2.1"));
+  EXPECT_THAT(get_failure(request), HasSubstr("1 daemons run a release before 0.4.0"));
   EXPECT_EQ(get_status().nodes_size(), 0);
   EXPECT_FALSE(hosts_[0].node->is_refused());
 
@@ -91,7 +190,7 @@ TEST_F(FinalizationTest, FirstVersionRisesOneStepOnceNoDaemonOfItRuns) {
 
 // A finalization must see each standby anew, and the leader looks once in each leader_timeout.
 TEST_F(FinalizationTest, WaitsForTheStandbyBeyondTheRequestTimeout) {
-  manager_process_.get_runtime().versions = VersionState(kRelease02Version);
+  manager_process_.get_runtime().versions = VersionState(kRelease04Version);
   start_cluster(3);
   manager_process_.crash();
   manager_.reset();
@@ -111,7 +210,7 @@ TEST_F(FinalizationTest, WaitsForTheStandbyBeyondTheRequestTimeout) {
   Manager standby(standby_process.get_runtime(), *standby_store, options, report_error);
   world_.run_for(3 * options.leader_timeout);
   ASSERT_EQ(get_status().managers_size(), 2);
-  ASSERT_EQ(get_status().upgrade().cluster_version(), kRelease02Version);
+  ASSERT_EQ(get_status().upgrade().cluster_version(), kRelease04Version);
 
   const Duration start_time = world_.get_elapsed_time();
   EXPECT_EQ(get_failure("finalize_upgrade {}"), "");

@@ -27,7 +27,6 @@ class GatewayAlarmTest : public ManagerTest {
     add_alarm(heartbeat, proto::Alarm::EXPORT_ENDED, volume_id + 1, "export other/v0 has ended");
     add_alarm(heartbeat, proto::Alarm::COMMITTED_WRITES_LOST, volume_id + 2, "other/v1 is stalled");
     add_alarm(heartbeat, proto::Alarm::STATE_FILE_UNWRITABLE, 0, "cannot save the state file");
-    heartbeat.add_alarms("release 0.2.1 reports other/v2");
     world_.run_for(1s);
   }
 

@@ -290,16 +290,12 @@ TEST_F(ImportJobTest, ImportWaitsForTheCreationOfItsVolume) {
   EXPECT_EQ(get_volume_state("new"), "creating");
 }
 
-TEST_F(ImportJobTest, DemotionCancelsBackupsAndHasNoLagUntilACurrentWorkerHasPolled) {
+TEST_F(ImportJobTest, DemotionCancelsBackupsAndHasNoLagUntilAWorkerHasPolled) {
   const uint64_t batch_id = start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
   demote_volume();
   EXPECT_EQ(get_batch(batch_id).failed_count(), 1);
   world_.run_for(2s);
   EXPECT_TRUE(get_standby().is_lag_unknown());
-  worker_.finish_attempt(wait_for_attempt().first);
-  world_.run_for(100ms);
-  EXPECT_THAT(get_standby().last_error(), HasSubstr("upgrade the workers"));
-  EXPECT_TRUE(get_standby().is_overdue());
 
   proto::JobResult result;
   result.mutable_standby_report()->mutable_baseline()->add_lineages()->set_highest_epoch(7);
@@ -860,8 +856,8 @@ TEST_F(JobTest, RestoresContinueTheirBatchAfterAFailover) {
 class UnfinalizedJobTest : public JobTest {
  protected:
   void SetUp() override {
-    manager_process_.get_runtime().versions = VersionState(kRelease03Version);
-    worker_.process.get_runtime().versions = VersionState(kRelease03Version);
+    manager_process_.get_runtime().versions = VersionState(kRelease04Version);
+    worker_.process.get_runtime().versions = VersionState(kRelease04Version);
     JobTest::SetUp();
     manager_process_.crash();
     manager_.reset();
@@ -883,7 +879,7 @@ TEST_F(UnfinalizedJobTest, OutdatedWorkerGetsNoJobAfterTheRise) {
   world_.run_for(10s);
   ASSERT_EQ(get_failure("finalize_upgrade {}"), "");
   FakeWorker outdated(world_, "outdated", addresses_);
-  outdated.process.get_runtime().versions = VersionState(kRelease03Version);
+  outdated.process.get_runtime().versions = VersionState(kRelease04Version);
   world_.run_for(2s);
   const uint64_t batch_id = start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
   world_.run_for(10s);
@@ -896,12 +892,6 @@ TEST_F(UnfinalizedJobTest, OutdatedWorkerGetsNoJobAfterTheRise) {
   FakeWorker current(world_, "current", addresses_);
   world_.run_for(10s);
   EXPECT_THAT(current.jobs, SizeIs(1));
-}
-
-TEST_F(UnfinalizedJobTest, WorkerOfRelease03WritesItsOwnBackupOfTheBase) {
-  complete_backup("a");
-  start_backups("snapshots { volume: 'v0' snapshot: 'a' }");
-  EXPECT_EQ(wait_for_attempt().second.volumes(0).base_identity(), "");
 }
 
 TEST_F(JobTest, JobsLeaveAWorkerThatCannotAccessTheRepository) {

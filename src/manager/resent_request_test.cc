@@ -159,7 +159,7 @@ TEST_F(ResentRequestTest, DeposedLeaderAnswersNoQuery) {
 class UnfinalizedRequestTest : public ResentRequestTest {
  protected:
   void SetUp() override {
-    manager_process_.get_runtime().versions = VersionState(kRelease02Version);
+    manager_process_.get_runtime().versions = VersionState(kRelease04Version);
     ResentRequestTest::SetUp();
     install_manager(kNewestVersion);
     require_success(kAttach);

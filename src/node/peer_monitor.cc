@@ -61,9 +61,7 @@ std::set<NodeId> PeerMonitor::advance_rotation() {
 
 void PeerMonitor::update_monitored_peers() {
   const Instant now = runtime_.loop.get_time();
-  // A manager of release 0.2.1 takes a down node that a report omits for reachable.
-  const bool needs_mesh = peers_.size() <= kMaxMeshPeerCount ||
-                          runtime_.versions.get_cluster_version() <= kRelease02Version;
+  const bool needs_mesh = peers_.size() <= kMaxMeshPeerCount;
   const proto::LinkReport report = links_.make_report();
   const std::set<NodeId> rotated_ids = needs_mesh ? std::set<NodeId>() : advance_rotation();
   unpinged_ids_.clear();

@@ -140,13 +140,5 @@ TEST_F(PeerMonitorTest, PingsAllPeersOfASmallCluster) {
   EXPECT_THAT(collect_pinged_ids(2s), SizeIs(PeerMonitor::kMaxMeshPeerCount));
 }
 
-TEST_F(PeerMonitorTest, PingsAllPeersUntilTheUpgradeIsFinalized) {
-  add_peers(kFleetPeerCount, kRelease02Version);
-  EXPECT_THAT(collect_pinged_ids(5s), SizeIs(kFleetPeerCount));
-  client_process_.get_runtime().versions.raise_cluster_version(kNewestVersion);
-  collect_pinged_ids(1s);
-  EXPECT_THAT(collect_pinged_ids(5s), IsEmpty());
-}
-
 }  // namespace
 }  // namespace steadydisk

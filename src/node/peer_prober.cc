@@ -155,9 +155,7 @@ void PeerProber::handle_message(Target& target, const Message& message) {
     target.unanswered_ping_count = 0;
     target.ping_round_trip = now - target.send_time;
     estimator_.set_reachable(target.estimate.node_id, true);
-    if (target.dialer.get_version() >= Echo().get_min_version()) {
-      send_request(target, Step::kAwaitingEcho);
-    }
+    send_request(target, Step::kAwaitingEcho);
   } else if (target.step == Step::kAwaitingEcho && std::holds_alternative<Echo>(message)) {
     target.step = Step::kIdle;
     target.echo_round_trip = now - target.send_time;

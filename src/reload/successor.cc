@@ -53,6 +53,8 @@ void Successor::start_takeover(Participants participants, Handlers handlers) {
           {ErrorCode::kFailedPrecondition, "cannot load the running gateway's state file"});
     } else if (has_predecessor_exited_) {
       handle_close();
+    } else if (const Result<> possible = participants_.core->check_reload_possible(); !possible) {
+      report_error(possible.error());
     } else {
       wait_for_nodes(loop_.get_time());
     }

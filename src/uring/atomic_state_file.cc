@@ -5,7 +5,6 @@
 
 #include "base/checksum.h"
 #include "posix/files.h"
-#include "posix/volatile_file.h"
 
 namespace steadydisk {
 namespace {
@@ -45,8 +44,7 @@ Result<std::string> extract_contents(const std::string& path, std::string text) 
 }  // namespace
 
 Result<std::string> AtomicStateFile::load() {
-  Result<std::string> text = is_volatile_ ? read_volatile_file(path_)
-                                          : read_file(path_, std::numeric_limits<size_t>::max());
+  Result<std::string> text = read_file(path_, std::numeric_limits<size_t>::max());
   if (!text) {
     return text.error().code == ErrorCode::kNotFound ? Result<std::string>() : text;
   }
@@ -66,10 +64,8 @@ void AtomicStateFile::start_save() {
   auto on_done = lifetime_.bind([this](const Result<>& result) { finish_save(result); });
   auto job = [this, contents = std::move(queued_contents_), on_done] {
     const std::string text = prepend_header(join_parts(contents));
-    loop_.post([on_done = on_done, result = is_volatile_ ? replace_volatile_file(path_, text)
-                                                         : replace_file(path_, text)]() mutable {
-      on_done(result);
-    });
+    loop_.post(
+        [on_done = on_done, result = replace_file(path_, text)]() mutable { on_done(result); });
   };
   writer_.submit_job(std::move(job), /*is_urgent=*/false);
 }

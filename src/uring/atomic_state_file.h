@@ -13,10 +13,7 @@ namespace steadydisk {
 // Saves that wait for the same earlier save are merged. The parent directory must exist.
 class AtomicStateFile final : public StateFile {
  public:
-  // The saves of a volatile file survive the process, but not a crash of the machine. They need no
-  // free space.
-  AtomicStateFile(UringEventLoop& loop, std::string path, bool is_volatile = false)
-      : loop_(loop), path_(std::move(path)), is_volatile_(is_volatile) {}
+  AtomicStateFile(UringEventLoop& loop, std::string path) : loop_(loop), path_(std::move(path)) {}
 
   Result<std::string> load() override;
   void save_parts(Parts contents, Callback<Result<>> on_done) override;
@@ -27,7 +24,6 @@ class AtomicStateFile final : public StateFile {
 
   UringEventLoop& loop_;
   std::string path_;
-  bool is_volatile_;
   Parts queued_contents_;
   std::vector<Callback<Result<>>> queued_callbacks_;
   std::vector<Callback<Result<>>> running_callbacks_;

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/client_address.h"
-#include "base/version.h"
 #include "volume/block_device.h"
 #include "volume/change_source.h"
 #include "volume/export_lease.h"
@@ -29,7 +28,7 @@ class Volume : public BlockDevice, public ChangeSource, public ExportLease {
 class VolumeDirectory {
  public:
   struct AttachmentChange {
-    std::string export_name;  // "VOLUME:TOKEN", which opens the export from cluster version 4 on.
+    std::string export_name;  // "VOLUME:TOKEN", which opens the export.
     bool is_attached = false;
     // While a copy exists, the manager is not told that the attachment is ready.
     std::shared_ptr<void> reference;
@@ -51,7 +50,6 @@ class VolumeDirectory {
   // Calls `on_saved` from the event loop, once the directory has tried to store its present users.
   // Returns false instead if it stores none.
   virtual bool save_users(Callback<> /*on_saved*/) { return false; }
-  virtual FormatVersion get_cluster_version() const { return kNewestVersion; }
 
   // A reload moves a connection that has used the plain names of these exports, and whose own has
   // ended. The predecessor calls the first, and records a clean end. The successor calls the

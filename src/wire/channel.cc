@@ -39,7 +39,8 @@ Channel::Channel(std::unique_ptr<Connection> connection, Handlers handlers,
 Channel::~Channel() { state_->is_open = false; }
 
 void Channel::send(const Message& message) {
-  const FormatVersion version = get_version();
+  const FormatVersion version =
+      std::holds_alternative<ControlFrame>(message) ? kOldestVersion : get_version();
   if (!connection_ ||
       (version < kNewestVersion && get_required_version<AddedFields::kOmit>(message) > version)) {
     return;
@@ -87,6 +88,12 @@ Result<> Channel::record_peer_versions() {
                       "the peer runs an incompatible release: the newest common version={} is "
                       "below cluster_version={}",
                       common_version, cluster_version);
+  }
+  if (common_version < kMinServingVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the peer runs an incompatible release: it supports version={}, which is "
+                      "below {}; upgrade it to release 0.4.0 first",
+                      common_version, kMinServingVersion);
   }
   peer_versions_ = peer;
   return {};

@@ -14,8 +14,8 @@ namespace steadydisk {
 // handler, and cancels both.
 //
 // Data frames announce their sender's versions, so a connection needs no handshake: it starts at
-// the cluster version, and uses the newest common version from the peer's first frame on. A peer
-// that is older than the cluster version is refused. A ControlFrame always has kOldestVersion,
+// kMinServingVersion or the cluster version, and uses the newest common version from the peer's
+// first frame on. A peer that supports less is refused. A ControlFrame always has kOldestVersion,
 // because its Protobuf messages negotiate by themselves.
 class Channel {
  public:
@@ -43,8 +43,9 @@ class Channel {
 
   // The version of the next data frame. It never falls.
   FormatVersion get_version() const {
-    return std::clamp(peer_versions_.supported_version, versions_.get_cluster_version(),
-                      versions_.get_supported_version());
+    return std::max(
+        {kMinServingVersion, versions_.get_cluster_version(),
+         std::min(peer_versions_.supported_version, versions_.get_supported_version())});
   }
   // What the peer's latest data frame claims. This process supports it.
   FormatVersion get_peer_cluster_version() const { return peer_versions_.cluster_version; }

@@ -37,7 +37,8 @@ class Dialer {
   void prefetch_connection() const;
   // The version of the next frame. A new connection starts at the cluster version again.
   FormatVersion get_version() const {
-    return channel_ ? channel_->get_version() : runtime_.versions.get_cluster_version();
+    return channel_ ? channel_->get_version()
+                    : std::max(kMinServingVersion, runtime_.versions.get_cluster_version());
   }
 
   // Closes the connection without calling on_close. The next send connects at once. Use it when a

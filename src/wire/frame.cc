@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "wire/version_2.h"
-
 namespace steadydisk {
 namespace {
 
@@ -22,29 +20,12 @@ std::span<const std::byte> take_bytes(std::span<const std::byte>& input, size_t 
   return bytes;
 }
 
-// Returns the payload.
-Buffer encode_body(const Message& message, FormatVersion version, std::vector<std::byte>& output) {
-  Encoder encoder(output, version);
-  const auto downgraded = version < 4 ? version_2::downgrade_message(message) : std::nullopt;
-  downgraded ? encoder.encode(*downgraded) : encoder.encode(message);
-  return encoder.get_payload() != nullptr ? *encoder.get_payload() : Buffer();
-}
-
-bool decode_body(Decoder& decoder, FormatVersion version, Message& message) {
-  if (version >= 4) {
-    return decoder.decode(message);
-  }
-  version_2::Message decoded;
-  auto upgraded =
-      decoder.decode(decoded) ? version_2::upgrade_message(std::move(decoded)) : std::nullopt;
-  if (!upgraded) {
-    return false;
-  }
-  message = std::move(*upgraded);
-  return true;
-}
-
 }  // namespace
+
+bool is_message_between_nodes(size_t index) {
+  return index >= Message(AppendRequest{}).index() &&
+         (index < Message(ControlFrame{}).index() || index > Message(Echo{}).index());
+}
 
 Checksum compute_prefix_checksum(std::span<const std::byte> prefix) {
   FormatVersion version = 0;
@@ -57,7 +38,9 @@ Checksum compute_prefix_checksum(std::span<const std::byte> prefix) {
 Buffer encode_frame(const Message& message, std::vector<std::byte>& output, FormatVersion version,
                     SenderVersions sender) {
   output.resize(sizeof(FrameHeader));
-  Buffer payload = encode_body(message, version, output);
+  Encoder encoder(output, version);
+  encoder.encode(message);
+  Buffer payload = encoder.get_payload() != nullptr ? *encoder.get_payload() : Buffer();
 
   FrameHeader header{.version = version,
                      .body_size = static_cast<uint32_t>(output.size() - sizeof(FrameHeader)),
@@ -160,8 +143,15 @@ Result<> FrameParser::decode_message(std::span<const std::byte> prefix, Message&
     return make_error(ErrorCode::kCorruption,
                       "control frame with payload_size={} fails its checksum", payload_.size());
   }
+  if (header_.version < kRelease03Version && !body.empty() &&
+      is_message_between_nodes(std::to_integer<size_t>(body[0]))) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the peer is a node of an older release with wire version={}: run "
+                      "`steadydisk upgrade finalize` on release 0.4.0 first",
+                      header_.version);
+  }
   Decoder decoder(body, header_.version, std::exchange(payload_, {}));
-  if (!decode_body(decoder, header_.version, message) || decoder.get_remaining_size() != 0) {
+  if (!decoder.decode(message) || decoder.get_remaining_size() != 0) {
     return make_error(ErrorCode::kInvalidArgument, "frame with body_size={} is not a valid message",
                       body.size());
   }

@@ -37,6 +37,10 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 20);
 
+// `index` is that of a Message alternative. Below version 4, these had layouts that this release
+// refuses. It still reads the others, because a client of 0.4.0 begins with version 1.
+bool is_message_between_nodes(size_t index);
+
 // The value of FrameHeader::checksum for the header and body in `prefix`.
 Checksum compute_prefix_checksum(std::span<const std::byte> prefix);
 

@@ -46,7 +46,7 @@ class NegotiationTest : public testing::Test {
 };
 
 TEST_F(NegotiationTest, UsesTheNewestVersionAfterThePeersFirstFrame) {
-  EXPECT_EQ(dialer.get_version(), 1);
+  EXPECT_EQ(dialer.get_version(), kMinServingVersion);
   EXPECT_TRUE(send_message(Ping{}));
   EXPECT_EQ(dialer.get_version(), kNewestVersion);
   EXPECT_EQ(channel->get_version(), kNewestVersion);
@@ -54,27 +54,46 @@ TEST_F(NegotiationTest, UsesTheNewestVersionAfterThePeersFirstFrame) {
   EXPECT_EQ(client_versions.get_cluster_version(), 1);
 }
 
-TEST_F(NegotiationTest, SendsNoNewMessageToAnOldPeer) {
-  server_versions = VersionState(1);
+TEST_F(NegotiationTest, KeepsTheVersionOfAPeerOfThePreviousRelease) {
+  server_versions = VersionState(kRelease04Version);
   EXPECT_TRUE(send_message(Ping{}));
-  EXPECT_EQ(dialer.get_version(), 1);
-  EXPECT_FALSE(send_message(Echo{}));
-  EXPECT_TRUE(send_message(Ping{}));
+  EXPECT_EQ(dialer.get_version(), kRelease04Version);
+  EXPECT_TRUE(send_message(Echo{}));
   EXPECT_EQ(close_reason, "");
 }
 
 TEST_F(NegotiationTest, DialerAdoptsTheClusterVersion) {
-  server_versions.raise_cluster_version(2);
+  server_versions.raise_cluster_version(kRelease04Version);
   EXPECT_TRUE(send_message(Ping{}));
-  EXPECT_EQ(client_versions.get_cluster_version(), 2);
+  EXPECT_EQ(client_versions.get_cluster_version(), kRelease04Version);
 }
 
 TEST_F(NegotiationTest, RefusesAnOldPeerAfterTheRise) {
-  client_versions = VersionState(1);
+  client_versions = VersionState(kRelease04Version);
   EXPECT_TRUE(send_message(Ping{}));
-  server_versions.raise_cluster_version(2);
+  server_versions.raise_cluster_version(kRelease05Version);
   EXPECT_FALSE(send_message(Ping{}));
-  EXPECT_THAT(close_reason, testing::HasSubstr("below cluster_version=2"));
+  EXPECT_THAT(close_reason, testing::HasSubstr("below cluster_version=6"));
+}
+
+TEST_F(NegotiationTest, RefusesAPeerBeforeThePreviousReleaseAtAnyClusterVersion) {
+  server_versions = VersionState(kRelease03Version);
+  EXPECT_FALSE(send_message(Ping{}));
+  EXPECT_THAT(close_reason, testing::HasSubstr("upgrade it to release 0.4.0 first"));
+}
+
+// A client of release 0.4.0 begins each connection with version 1.
+TEST(OldFrameTest, ParserReadsAClientsMessageAndRefusesANodes) {
+  const auto parse_frame = [](const Message& message) {
+    std::vector<std::byte> frame;
+    encode_frame(message, frame, kOldestVersion);
+    std::span<const std::byte> input = frame;
+    Message parsed;
+    return FrameParser().parse_message(input, parsed);
+  };
+  EXPECT_EQ(parse_frame(Hello{}), true);
+  EXPECT_EQ(parse_frame(ReadRequest{}), true);
+  EXPECT_EQ(parse_frame(VoteRequest{}).error().code, ErrorCode::kUnsupportedVersion);
 }
 
 }  // namespace

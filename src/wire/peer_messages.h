@@ -121,7 +121,7 @@ struct RestartReply {
 // Asks which indexes a member can serve to a fill or a repair.
 struct FillQuery {
   PeerHeader header;
-  uint64_t nonce = 0;  // Odd, which version_2.h requires.
+  uint64_t nonce = 0;
   // The sender's applied index and term history, from which a member without a primary learns which
   // of its entries are committed.
   LogIndex applied_index = 0;

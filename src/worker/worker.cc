@@ -124,7 +124,7 @@ void Worker::finish_attempt(uint64_t attempt_id, proto::JobResult result) {
 
 void Worker::send_heartbeat() {
   heartbeat_timer_.start(kWorkerHeartbeatInterval, [this] { send_heartbeat(); });
-  if (!link_.is_connected() || link_.get_version() < kJobVersion) {
+  if (!link_.is_connected()) {
     return;
   }
   proto::ToManager message;

@@ -39,9 +39,6 @@ BUFFERED_CALLS = {
     "delete-snapshot-recreated": BufferedCall(
         [SNAPSHOT], "DeleteSnapshot", {"volume": "db", "name": "s"},
         ["snapshot delete db@s", SNAPSHOT]),
-}
-# A manager of the previous release records neither a resize nor a request without an effect.
-NEW_MANAGER_CALLS = {
     "attach-withdrawn": BufferedCall([], "AttachVolume", {"gateway": "gateway-0"},
                                      [DETACH, RESTART]),
     "delete-resized": BufferedCall([], "DeleteVolume", {}, [f"volume resize db --size {2 * MIB}"]),
@@ -100,8 +97,7 @@ def buffer_call(host: str, client: ApiClient, method: str,
 
 
 @pytest.mark.parametrize("manager_binary,case", [
-    *(pytest.param(BINARY, case, id=name)
-      for name, case in (BUFFERED_CALLS | NEW_MANAGER_CALLS).items()),
+    *(pytest.param(BINARY, case, id=name) for name, case in BUFFERED_CALLS.items()),
     *(pytest.param(OLD_BINARY, case, id=f"{name}-old-manager")
       for name, case in BUFFERED_CALLS.items())])
 def test_call_that_a_proxy_buffers_undoes_no_later_one(
@@ -144,8 +140,8 @@ def test_each_response_has_the_revision_that_the_next_change_needs(
     for method, fields in [("AttachVolume", {"gateway": "gateway-0"}),
                            ("DetachVolume", {}), ("ResizeVolume", {"size_bytes": 2 * MIB}),
                            ("DeleteVolume", {})]:
-        assert client.get_code(method, request_id=f"{method}-0", name="db", **fields) == (
-            "INVALID_ARGUMENT" if manager_binary == BINARY else "FAILED_PRECONDITION")
+        assert client.get_code(method, request_id=f"{method}-0", name="db",
+                               **fields) == "INVALID_ARGUMENT"
         response = client.call_method(method, request_id=method, name="db",
                                       expected_revision=response.revision, **fields)
     assert list(client.list_items("volumes")) == []
@@ -170,7 +166,7 @@ def test_revision_from_before_a_catalog_restore_is_refused(process_cluster: Proc
     client.call_method("DetachVolume", name="db", expected_revision=client.read_revision("db"))
 
 
-def test_previous_api_daemon_serves_changes_until_finalization(
+def test_previous_api_daemon_serves_changes_across_the_finalization(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     client = start_api(cluster, OLD_BINARY, OLD_BINARY)
@@ -179,10 +175,10 @@ def test_previous_api_daemon_serves_changes_until_finalization(
     client.call_method("AttachVolume", name="db", gateway="gateway-0",
                        expected_revision=client.read_revision("db"))
     assert client.get_code("DetachVolume", name="db", force=True) == "INVALID_ARGUMENT"
-    client.call_method("DetachVolume", request_id="1", name="db", force=True)
+    client.call_method("DetachVolume", name="db", force=True,
+                       expected_revision=client.read_revision("db"))
 
-    wait_until(lambda: cluster.run_command("upgrade", "finalize", check=False).returncode == 0,
-               "the upgrade is finalized")
+    cluster.finalize_upgrade()
 
-    assert client.get_code("DeleteVolume", request_id="2", name="db") == "UNIMPLEMENTED"
-    assert [volume.name for volume in client.list_items("volumes")] == ["db"]
+    client.call_method("DeleteVolume", name="db", expected_revision=client.read_revision("db"))
+    assert list(client.list_items("volumes")) == []

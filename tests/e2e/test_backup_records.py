@@ -12,7 +12,7 @@ from known_issues.backup_steps import (
     wait_for_workers)
 from known_issues.expectations import expect_success, expect_true, poll_until
 from known_issues.steps import create_volumes, start_program
-from support.cluster import BINARY, MIB, RELEASE_0_3_BINARY, wait_until
+from support.cluster import BINARY, MIB, OLD_BINARY, wait_until
 from support.process_cluster import ProcessCluster, make_clock_environment
 
 DAY_SECONDS = 24 * 3600
@@ -31,7 +31,7 @@ def restart_backup_daemons(cluster: ProcessCluster, binary: str, clock_offset_da
 def test_prune_after_a_rollback_keeps_a_backup_whose_commit_is_missing(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
-    cluster.binaries["manager-0"] = RELEASE_0_3_BINARY  # It creates the catalog at version 4.
+    cluster.binaries["manager-0"] = OLD_BINARY  # It creates the catalog at version 5.
     start_backup_cluster(cluster)
     restart_backup_daemons(cluster, BINARY, clock_offset_days=0)
     path = add_directory_repository(cluster, cluster.directory / "repository")
@@ -43,12 +43,12 @@ def test_prune_after_a_rollback_keeps_a_backup_whose_commit_is_missing(
     due_time = time.strftime("%H:%M", time.gmtime(time.time() + DAY_SECONDS / 2))
     cluster.run_command("snapshot", "schedule", "set", "nightly", *GROUP, "--every", "24h",
                         "--at", due_time, "--keep", 5, *OFFSITE, "--keep-backups", 30)
-    restart_backup_daemons(cluster, RELEASE_0_3_BINARY, clock_offset_days=1)
+    restart_backup_daemons(cluster, OLD_BINARY, clock_offset_days=1)
     wait_until(lambda: set(path.glob("groups/*")) - initial_commits, "the schedule has committed")
     wait_for_jobs(cluster)
     commits = set(path.glob("groups/*")) - initial_commits
     manifests = set(path.rglob("*.manifest")) - initial_manifests
-    for binary, snapshot in ((RELEASE_0_3_BINARY, "before-upgrade"), (BINARY, "after-upgrade")):
+    for binary, snapshot in ((OLD_BINARY, "before-upgrade"), (BINARY, "after-upgrade")):
         restart_backup_daemons(cluster, binary, clock_offset_days=1)
         cluster.run_command("snapshot", "create", *GROUP, snapshot)
         run_backup_command(cluster, "create", *GROUP, snapshot, "--full")

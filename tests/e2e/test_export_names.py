@@ -5,7 +5,6 @@ import json
 import os
 import subprocess
 from collections.abc import Callable, Iterator
-from pathlib import Path
 
 import nbd
 import pytest
@@ -89,7 +88,6 @@ def test_former_qemu_does_not_overwrite_newer_data(disk_cluster: ProcessCluster,
     guest.start_write(2)
     QemuClient(cluster, move_volume(cluster, "gateway-1")[0], "gateway-1").write_block(3)
     cluster.erase_disk("gateway-0")
-    Path(cluster.get_nbd_socket() + ".clients").unlink(missing_ok=True)
     start_gateway(cluster)
     export, warning = move_volume(cluster)
 
@@ -186,8 +184,7 @@ def test_guest_continues_across_the_rise_beside_a_former_client(
     start_gateway(cluster)
     cluster.run_command("volume", "detach", "disk", "--force")
     cluster.run_command("volume", "attach", "disk", "--gateway", "gateway-0")
-    guest = QemuClient(cluster, "disk")
-    assert cluster.query_json("volume", "show", "disk")["nbd_export"] is None
+    guest = QemuClient(cluster, get_export_name(cluster))
 
     cluster.finalize_upgrade()
     guest.write_block(1)

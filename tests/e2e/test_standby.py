@@ -13,7 +13,7 @@ import pytest
 
 from conftest import manage_cluster
 from support.catalog_backup import back_up_catalog, restore_catalog
-from support.cluster import (BINARY, MIB, RELEASE_0_3_BINARY, REPOSITORY, Cluster, assert_failure,
+from support.cluster import (BINARY, MIB, OLD_BINARY, REPOSITORY, Cluster, assert_failure,
                              run_program, wait_until)
 from support.tls import TlsCluster
 
@@ -325,12 +325,12 @@ def test_backup_of_all_volumes_omits_a_demoted_one(sites: Sites) -> None:
             for name in ("omitted", "included")] == [0, 1]
 
 
-def run_old_promotion(config_path: Path, volume: str, snapshot: str, *options: str) -> int:
-    return int(run_program(RELEASE_0_3_BINARY, "--config", config_path, "standby", "promote",
-                           volume, "--at", snapshot, *options, check=False).returncode)
+def run_old_promotion(config_path: Path, volume: str, snapshot: str) -> int:
+    return int(run_program(OLD_BINARY, "--config", config_path, "standby", "promote",
+                           volume, "--at", snapshot, check=False).returncode)
 
 
-def test_refused_promotion_imports_the_other_demotion_only_for_an_old_admin(sites: Sites) -> None:
+def test_promotion_imports_the_other_demotion_only_for_a_waiting_admin(sites: Sites) -> None:
     a, b = sites.a, sites.b
     a.create_attached_volume("looped", MIB)
     back_up_marker(a, "looped", "common", b"a")
@@ -343,15 +343,14 @@ def test_refused_promotion_imports_the_other_demotion_only_for_an_old_admin(site
 
     secure = TlsCluster(contextlib.ExitStack(), a, is_running=True)
     viewer_path = secure.write_client_config(secure.issue_credential("read-only", "viewer"))
-    assert run_old_promotion(viewer_path, "looped", snapshot, "--no-wait") != 0
+    assert run_old_promotion(viewer_path, "looped", snapshot) != 0
     assert_failure(a.run_command("standby", "promote", "looped", "--at", snapshot, "--no-wait",
                                  check=False), "without --no-wait")
     # It waits for a poll, which would serve a request of those commands.
     assert_failure(a.run_command("standby", "promote", "looped", check=False), f"--at {snapshot}")
     assert a.query_json("standby", "status", "looped")[0]["snapshot"] == own_snapshot
 
-    wait_until(lambda: run_old_promotion(a.config_path, "looped", snapshot, "--no-wait") == 0,
-               "the promotion is accepted")
+    assert run_old_promotion(a.config_path, "looped", snapshot) == 0
 
 
 def test_demotion_is_called_off_with_an_old_command_or_after_a_new_poll(sites: Sites) -> None:
@@ -387,46 +386,6 @@ def test_site_follows_again_after_a_test_promotion(sites: Sites) -> None:
                                        check=False), "has passed snapshot 'first'")
     promote_and_attach(sites.b, "tested")
     sites.b.assert_contents("tested", b"3" * MIB)
-
-
-def test_promotion_at_a_snapshot_fails_with_an_old_worker(
-        make_cluster: Callable[[str], Cluster], tmp_path: Path) -> None:
-    site = make_cluster("a")
-    run_program(RELEASE_0_3_BINARY, "cluster", "up", site.directory, "--nodes", 3,
-                "--capacity", "64MiB")
-    site.kill_processes("manager-0")
-    site.start_process("manager-0")
-    site.wait_until_healthy()
-    wait_until(lambda: site.get_status()["backups"]["workers"], "the worker has reconnected")
-    (tmp_path / "offsite").mkdir()
-    site.run_command("repository", "add", "offsite", f"file://{tmp_path}/offsite")
-    site.run_command("volume", "create", "db", "--size", MIB)
-    demote_volume(site, "db")
-    assert_failure(site.run_command("standby", "promote", "db", "--at", "next", check=False),
-                   "upgrade the workers")
-
-
-def test_demotion_from_a_snapshot_fails_with_an_old_manager(
-        make_cluster: Callable[[str], Cluster], tmp_path: Path) -> None:
-    a, b = make_cluster("a"), make_cluster("b")
-    run_program(RELEASE_0_3_BINARY, "cluster", "up", a.directory, "--nodes", 3,
-                "--capacity", "64MiB")
-    a.kill_processes("worker-0")
-    a.start_process("worker-0")
-    b.start_cluster(nodes=3, capacity="64MiB")
-    (tmp_path / "offsite").mkdir()
-    for site in (a, b):
-        site.run_command("repository", "add", "offsite", f"file://{tmp_path}/offsite")
-    a.create_attached_volume("db", MIB)
-    back_up_marker(a, "db", "common", b"1")
-    b.run_command("standby", "create", "db", *OFFSITE)
-    promote_and_attach(b, "db")
-    b.run_command("backup", "create", "db@common", *OFFSITE)
-    back_up_marker(b, "db", "promoted", b"2")
-    time.sleep(2)  # The snapshot must be dated before the demotion.
-    a.run_command("volume", "detach", "db", "--force")
-    assert_failure(a.run_command("standby", "demote", "db", *OFFSITE, "--from", "promoted",
-                                 check=False), "upgrade the managers")
 
 
 @pytest.mark.parametrize("write_offset", [0, 28 * MIB])

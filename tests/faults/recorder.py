@@ -19,7 +19,7 @@ from typing import Any, Callable, Iterator, Sequence
 
 from faults.checker import report_violations
 from faults.connection import Connection, RequestError
-from faults.history import (BLOCK_SIZE, DISCONNECTED, EXTENT_BLOCK_COUNT, OK, READ_BACK_COMPLETE,
+from faults.history import (DISCONNECTED, EXTENT_BLOCK_COUNT, OK, READ_BACK_COMPLETE,
                             ZERO, HistoryWriter, Note, Reattachment, Request, SnapshotRead,
                             VolumeLayout, decode_blocks, encode_block)
 from faults.vhost_user_connection import VhostUserConnection
@@ -225,10 +225,8 @@ class Recorder:
         else:
             self.retry_command(*command, *self.volumes)
         for volume, name in enumerate(self.volumes):
-            # Release 0.2.1 reports none.
-            stripe_size_bytes = self.retry_command("volume", "show", name).get("stripe_size_bytes")
-            self.history.append_event(VolumeLayout(
-                volume, self.block_size, stripe_size_bytes or EXTENT_BLOCK_COUNT * BLOCK_SIZE))
+            stripe_size_bytes = self.retry_command("volume", "show", name)["stripe_size_bytes"]
+            self.history.append_event(VolumeLayout(volume, self.block_size, stripe_size_bytes))
 
     def attach_volumes(self) -> None:
         command = ("volume", "attach", *self.volumes, "--gateway", self.gateway)

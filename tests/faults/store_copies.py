@@ -14,23 +14,20 @@ from support.process_cluster import ProcessCluster
 from support.relay import Relay
 
 ORIGINAL, LAGGING_NODE, THIRD_NODE, COPY = "node-0", "node-1", "node-2", "node-copy"
-COPY_PORT, UNUSED_PORT = 7200, 7201
+COPY_PORT = 7200
 
 
-def start_copy(cluster: ProcessCluster, advertised_address: Optional[str] = None,
-               has_manager: bool = True) -> None:
+def start_copy(cluster: ProcessCluster, advertised_address: Optional[str] = None) -> None:
     address = f"{cluster.host}:{COPY_PORT}"
     shutil.copytree(cluster.directory / ORIGINAL, cluster.directory / "copy")
     cluster.settings[COPY] = {
         **cluster.settings[ORIGINAL], "name": ORIGINAL,
-        "managers": cluster.manager_addresses if has_manager else f"{cluster.host}:{UNUSED_PORT}",
+        "managers": cluster.manager_addresses,
         "listen": address, "advertise": advertised_address or address,
         "data_directory": cluster.directory / "copy"}
     cluster.start_process(COPY)
-    if has_manager:
-        wait_until(
-            lambda: re.search("joined the cluster|node confirm-move", cluster.read_log(COPY)),
-            "the manager answers the copy")
+    wait_until(lambda: re.search("joined the cluster|node confirm-move", cluster.read_log(COPY)),
+               "the manager answers the copy")
 
 
 class PausedOriginal:
@@ -44,7 +41,7 @@ class PausedOriginal:
     def __init__(self, cluster: ProcessCluster, has_voter_answered_copy: bool = True,
                  first_binary: str = BINARY, lagging_binary: str = BINARY,
                  has_same_address: bool = False, original_binary: str = BINARY,
-                 is_confirmed: bool = False, has_copy_a_manager: bool = True) -> None:
+                 is_confirmed: bool = False) -> None:
         self.cluster = cluster
         daemons = ["manager-0", ORIGINAL, LAGGING_NODE, THIRD_NODE, "gateway-0"]
         cluster.binaries = dict.fromkeys(daemons, first_binary)
@@ -78,7 +75,7 @@ class PausedOriginal:
         if has_same_address:
             relay.target = (cluster.host, COPY_PORT)
             relay.resume_forwarding()
-        start_copy(cluster, relay.address if has_same_address else None, has_copy_a_manager)
+        start_copy(cluster, relay.address if has_same_address else None)
         if is_confirmed:
             cluster.run_command("node", "confirm-move", ORIGINAL)
         if has_voter_answered_copy:

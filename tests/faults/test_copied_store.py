@@ -11,7 +11,7 @@ from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 
-@pytest.mark.parametrize("first_binary", [BINARY, OLD_BINARY], ids=["version-4", "version-2"])
+@pytest.mark.parametrize("first_binary", [BINARY, OLD_BINARY], ids=["version-6", "version-5"])
 @pytest.mark.parametrize("has_voter_answered_copy, has_same_address",
                          [(False, False), (True, False), (True, True)],
                          ids=["silent-voter", "new-address", "same-address"])
@@ -25,7 +25,7 @@ def test_unconfirmed_copy_acknowledges_no_write(
     assert scenario.read_after_resumption() in (None, OLD_BLOCK, NEW_BLOCK)
 
 
-@pytest.mark.parametrize("first_binary", [BINARY, OLD_BINARY], ids=["version-4", "version-2"])
+@pytest.mark.parametrize("first_binary", [BINARY, OLD_BINARY], ids=["version-6", "version-5"])
 def test_original_of_a_falsely_confirmed_copy_serves_no_old_data(
         process_cluster: ProcessCluster, first_binary: str) -> None:
     scenario = PausedOriginal(process_cluster, first_binary=first_binary, is_confirmed=True)
@@ -52,7 +52,7 @@ def test_fenced_gateway_reads_no_old_data_from_the_original(
 
 @pytest.mark.parametrize("first_binary, manager_binary",
                          [(BINARY, BINARY), (OLD_BINARY, BINARY), (OLD_BINARY, OLD_BINARY)],
-                         ids=["version-4", "version-2", "previous-manager"])
+                         ids=["version-6", "version-5", "previous-manager"])
 def test_confirmed_move_serves_without_a_voter(
         process_cluster: ProcessCluster, first_binary: str, manager_binary: str) -> None:
     cluster = process_cluster

@@ -5,7 +5,7 @@ import time
 
 from known_issues.expectations import STALL_SECONDS
 from known_issues.steps import BLOCK_BYTES, EXTENT_BYTES, OLD_BLOCK, create_disk
-from support.cluster import MIB, RELEASE_0_3_BINARY, wait_until
+from support.cluster import MIB, OLD_BINARY, wait_until
 from support.fault_device import FaultDevice
 from support.journal import SECTOR_HEADER
 from support.nbd_client import NbdClient
@@ -80,7 +80,7 @@ def test_idle_volume_survives_a_power_loss_during_the_finalization(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     names = ["manager-0", "gateway-0", "node-0", "node-1", "node-2"]
-    cluster.binaries = dict.fromkeys(names, RELEASE_0_3_BINARY)
+    cluster.binaries = dict.fromkeys(names, OLD_BINARY)
     cluster.start_cluster(nodes=3, has_fault_device=True)
     cluster.create_attached_volume("db", EXTENT_BYTES)
     cluster.write_export("db", OLD_BLOCK)

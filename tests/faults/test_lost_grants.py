@@ -1,4 +1,4 @@
-"""An etcd restore loses a grant that a manager of release 0.2.1 has given to a silent gateway."""
+"""An etcd restore loses a grant that a manager has given to a silent gateway."""
 
 import nbd
 import pytest

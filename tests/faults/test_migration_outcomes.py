@@ -2,7 +2,6 @@
 
 import pytest
 
-from known_issues.expectations import expect_true, fails_always
 from support.api import ApiClient
 from support.cluster import BINARY, MIB, OLD_BINARY, assert_failure
 from support.process_cluster import ProcessCluster
@@ -76,8 +75,7 @@ class TestAlternatingManagers:
         assert_refusal(cluster, "--abort", "must be restarted")
 
 
-@pytest.mark.parametrize("binary", [BINARY, pytest.param(OLD_BINARY, marks=fails_always)],
-                         ids=["current", "previous"])
+@pytest.mark.parametrize("binary", [BINARY, OLD_BINARY], ids=["current", "previous"])
 def test_fenced_migration_changes_the_attachment_id(unfinalized_cluster: ProcessCluster,
                                                     binary: str) -> None:
     cluster = unfinalized_cluster
@@ -92,4 +90,4 @@ def test_fenced_migration_changes_the_attachment_id(unfinalized_cluster: Process
 
     volume = client.retry_call("GetVolume", name="disk")
     assert volume.gateway == "gateway-0"
-    expect_true(volume.attachment_id != old_id, f"attachment_id={old_id} repeats")
+    assert volume.attachment_id != old_id

@@ -1,4 +1,4 @@
-"""Daemons of this release beside those of the previous one, whose formats they must translate."""
+"""Daemons of this release beside those of the previous one."""
 
 import random
 from collections.abc import Callable
@@ -60,8 +60,8 @@ def revert_group(cluster: Cluster, snapshot: str) -> None:
 def assert_group_contents(cluster: Cluster, image: bytes) -> None:
     cluster.run_command("volume", "attach", *VOLUME_NAMES, "--gateway", "gateway-0")
     for name in VOLUME_NAMES:
-        # From cluster version 4 on, the gateway's restart has left the plain name marked.
-        export = cluster.query_json("volume", "show", name)["nbd_export"] or name
+        # The gateway's restart has left the plain name marked.
+        export = cluster.query_json("volume", "show", name)["nbd_export"]
         cluster.assert_contents(export, image)
 
 
@@ -94,14 +94,13 @@ def test_group_reverts_under_each_release_and_after_the_rise(old_cluster: Cluste
     assert_group_contents(cluster, images["first"])
 
 
-def test_vhost_user_sockets_appear_at_finalization(old_cluster: Cluster) -> None:
-    def get_socket_path() -> str | None:
-        return old_cluster.query_json("volume", "show", "disk")["vhost_user_socket"]
+def test_vhost_user_socket_survives_the_upgrade(old_cluster: Cluster) -> None:
+    def get_socket_path() -> str:
+        return str(old_cluster.query_json("volume", "show", "disk")["vhost_user_socket"])
 
     old_cluster.create_attached_volume("disk", 4 * MIB)
     for name in list_daemons(old_cluster, "manager", "node", "gateway"):
         replace_binary(old_cluster, name, BINARY)
-    assert get_socket_path() is None
     old_cluster.finalize_upgrade()
     wait_until(lambda: Path(get_socket_path()).is_socket(), "the socket exists")
     old_cluster.run_command("bench", "load", "--overwrite", "--duration", "1s",

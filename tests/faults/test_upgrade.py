@@ -16,11 +16,11 @@ from faults.continuous import make_recorder
 from faults.history import DISCONNECTED, OK, Request, load_history
 from faults.injector import FaultInjector
 from faults.test_lifecycle import is_ok_to_stop, stop_process
-from support.cluster import (BINARY, MIB, NEWEST_VERSION, OLD_BINARY, RELEASE_0_3_BINARY, Cluster,
+from support.cluster import (BINARY, MIB, MIN_SERVING_VERSION, NEWEST_VERSION, OLD_BINARY, Cluster,
                              assert_failure, run_program, wait_until)
 from support.spares import wait_for_spares
 
-OLD_SOFTWARE = {"release": "0.2.1", "supported_version": 2}
+OLD_SOFTWARE = {"release": "0.4.0", "supported_version": 5}
 
 
 @pytest.fixture
@@ -210,46 +210,47 @@ def back_up_and_restore(cluster: Cluster, binary: str, snapshot: str) -> None:
     cluster.assert_contents(snapshot, image)
 
 
-@pytest.mark.parametrize("cluster_version, roles", [
-    (2, ("gateway", "node", "manager", "worker")), (4, ("manager", "worker", "node", "gateway"))],
-    ids=["version-2", "version-4"])
-def test_release_0_3_upgrades_and_rolls_back(make_cluster: Callable[[], Cluster], tmp_path: Path,
-                                             cluster_version: int, roles: tuple[str, ...]) -> None:
-    cluster = make_cluster()
-    options = ["--tls", "--nodes", 4, "--capacity", "384MiB"]
-    if cluster_version == 2:
-        run_program(OLD_BINARY, "cluster", "up", cluster.directory, *options)
-        cluster.stop_cluster()
-        run_program(RELEASE_0_3_BINARY, "cluster", "up", cluster.directory)
-    else:
-        run_program(RELEASE_0_3_BINARY, "cluster", "up", cluster.directory, *options, "--encrypt")
-        (tmp_path / "offsite").mkdir()
-        cluster.run_command("repository", "add", "offsite", f"file://{tmp_path}/offsite")
-        cluster.create_attached_volume("disk", MIB)
-        cluster.write_export("disk", os.urandom(MIB))
-        back_up_and_restore(cluster, RELEASE_0_3_BINARY, "initial")
+@pytest.mark.parametrize("roles", [("manager", "worker", "node", "gateway"),
+                                   ("gateway", "node", "worker", "manager")], ids="-".join)
+def test_encrypted_cluster_with_backups_upgrades_and_rolls_back(
+        start_old_cluster: Callable[..., Cluster], tmp_path: Path, roles: tuple[str, ...]) -> None:
+    cluster = start_old_cluster("--nodes", 4, "--capacity", "384MiB", "--encrypt")
+    (tmp_path / "offsite").mkdir()
+    cluster.run_command("repository", "add", "offsite", f"file://{tmp_path}/offsite")
+    cluster.create_attached_volume("disk", MIB)
+    cluster.write_export("disk", os.urandom(MIB))
+    back_up_and_restore(cluster, OLD_BINARY, "initial")
 
     history_path = cluster.directory / "history.jsonl"
     recorder = make_recorder(cluster, history_path, seed=1)
-    recorder.command = [RELEASE_0_3_BINARY, "--config", cluster.config_path]
+    recorder.command = [OLD_BINARY, "--config", cluster.config_path]
     restarter = RollingRestarter(cluster, recorder)
     with recorder.record_load():
-        for index, binary in enumerate((BINARY, RELEASE_0_3_BINARY, BINARY)):
+        for index, binary in enumerate((BINARY, OLD_BINARY, BINARY)):
             for name in list_daemons(cluster, *roles):
-                # At version 2, each node takes seconds, so only one of them rolls back.
-                if cluster_version == 4 or index == 0 or name.endswith("-0"):
-                    restarter.roll_daemon(name, binary)
-            assert cluster.get_status()["upgrade"]["cluster_version"] == cluster_version
-            if cluster_version == 4:
-                back_up_and_restore(cluster, binary, f"roll-{index}")
+                restarter.roll_daemon(name, binary)
+            assert cluster.get_status()["upgrade"]["cluster_version"] == MIN_SERVING_VERSION
+            back_up_and_restore(cluster, binary, f"roll-{index}")
         cluster.finalize_upgrade()
         recorder.wait_for_writes()
-        if cluster_version == 4:
-            back_up_and_restore(cluster, BINARY, "finalized")
+        back_up_and_restore(cluster, BINARY, "finalized")
         restarter.stopped_pids.add(cluster.get_pids()["gateway-0"])
         FaultInjector(cluster, recorder, seed=1).kill_all_processes()
     assert report_violations(history_path)
     restarter.assert_no_failed_request(history_path)
+
+
+def test_gateway_reloads_into_each_release_without_a_disconnection(
+        start_old_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_old_cluster("--nodes", 3, "--capacity", "64MiB")
+    cluster.create_attached_volume("disk", MIB)
+    with cluster.open_export("disk") as handle:
+        for index, binary in enumerate((BINARY, OLD_BINARY, BINARY)):
+            block = bytes([index + 1]) * 4096
+            handle.pwrite(block, 0)
+            run_program(binary, "cluster", "reload", cluster.directory, "gateway-0")
+            assert os.path.samefile(f"/proc/{cluster.get_pids()['gateway-0']}/exe", binary)
+            assert handle.pread(len(block), 0) == block
 
 
 def hash_files(directory):
@@ -283,7 +284,7 @@ def test_old_release_blocks_the_rise_and_is_refused_after_it(start_old_cluster, 
 
     assert json.loads(run_old_command(cluster, "status", "--json").stdout)["volume_count"] == 2
     assert_failure(run_old_command(cluster, "snapshot", "export", "disk@old", tmp_path / "old.sdb",
-                                   check=False), "release 0.2.1 supports version=2")
+                                   check=False), "release 0.4.0 supports version=5")
 
     def run_old_daemon(name):
         return run_program(OLD_BINARY, name.split("-")[0], "--config",

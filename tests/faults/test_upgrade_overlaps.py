@@ -23,7 +23,7 @@ SOURCE_BLOCK, DESTINATION_BLOCK, LATE_BLOCK = (byte * 4096 for byte in (b"s", b"
 class Transition:
     """A change of the leader's release, the cluster version or the catalog. It restarts no gateway.
 
-    `steps` are separated by dashes. The manager first runs 0.2.1 if the first step is `upgrade`.
+    `steps` are separated by dashes. The manager first runs 0.4.0 if the first step is `upgrade`.
     """
 
     def __init__(self, cluster: ProcessCluster, steps: str) -> None:

@@ -8,7 +8,8 @@ from typing import Callable
 
 import pytest
 
-from support.cluster import MIB, NEWEST_VERSION, OLD_BINARY, Cluster, run_program, wait_until
+from support.cluster import (MIB, MIN_SERVING_VERSION, NEWEST_VERSION, OLD_BINARY, Cluster,
+                             run_program, wait_until)
 
 NODE_NAMES = ("node-0", "node-1", "node-2")
 DISK_DATA = b"".join(str(sector).encode().ljust(512, b".") for sector in range(MIB // 512))
@@ -24,17 +25,18 @@ def read_superblock_version(cluster: Cluster, node: str) -> int:
     # Every copy of an archive listens on the same address.
     pytest.param(name, marks=pytest.mark.xdist_group(name))
     for name in ("exhausted-version-2", "store-version-3")])
-@pytest.mark.parametrize("cluster_version", [2, NEWEST_VERSION])
+@pytest.mark.parametrize("cluster_version", [MIN_SERVING_VERSION, NEWEST_VERSION])
 def test_overflowed_stores_open_whole(make_cluster: Callable[[str], Cluster], tmp_path: Path,
                                       archive_name: str, cluster_version: int) -> None:
     with tarfile.open(Path(__file__).parent / f"{archive_name}.tar.xz") as archive:
         archive.extractall(tmp_path)
     cluster = make_cluster("cluster")
     cluster.resume_cluster()
+    cluster.finalize_upgrade()
     if cluster_version == NEWEST_VERSION:
         cluster.finalize_upgrade()
-        wait_until(lambda: all(read_superblock_version(cluster, node) == NEWEST_VERSION
-                               for node in NODE_NAMES), "every store has the newest version")
+    wait_until(lambda: all(read_superblock_version(cluster, node) == cluster_version
+                           for node in NODE_NAMES), "every store has the cluster's version")
     cluster.kill_processes(*cluster.get_pids())
     cluster.resume_cluster()
     cluster.assert_contents("disk", DISK_DATA)
@@ -52,7 +54,7 @@ def test_overflowed_stores_open_whole(make_cluster: Callable[[str], Cluster], tm
     for node in cluster.query_json("node", "list"):
         assert node["statistics"]["rebuild_received_bytes"] == 0
         assert node["statistics"]["corrupt_block_count"] == 0
-    if cluster_version == 2:
+    if cluster_version == MIN_SERVING_VERSION:
         cluster.stop_cluster()
         run_program(OLD_BINARY, "cluster", "up", cluster.directory)
         cluster.assert_contents("disk", DISK_DATA)

@@ -20,7 +20,7 @@ BLOCK = b"n" * 4096
 pytestmark = pytest.mark.xdist_group("stored_sites")
 
 
-@pytest.fixture(params=["sites-4.tar.xz", "sites-5.tar.xz"])
+@pytest.fixture(params=["sites-4.tar.xz", "sites-5.tar.xz", "sites-5.1.tar.xz"])
 def contents(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Path]:
     """The extracted archive. Its repository is also at the path that the catalogs store."""
     with tarfile.open(Path(__file__).parent / request.param) as archive:
@@ -56,6 +56,7 @@ def test_stored_sites_open_whole(contents: Path, make_cluster: Callable[[str], C
     assert (len(first_images), len(second_images)) == (8, 3)
     for cluster, images in ((first, first_images), (second, second_images)):
         cluster.resume_cluster()
+        cluster.finalize_until_serving()
         for export, image in images.items():
             cluster.assert_contents(export, image)
     assert describe_catalog(first) == json.loads((contents / "first.json").read_text())

@@ -17,9 +17,8 @@ BINARY = os.path.abspath(
     os.environ.get("STEADYDISK_BINARY", REPOSITORY / "build/release/steadydisk"))
 OLD_BINARY = os.path.abspath(os.environ.get(
     "STEADYDISK_PREVIOUS_BINARY", REPOSITORY / "build/previous-release/steadydisk"))
-RELEASE_0_3_BINARY = os.path.abspath(os.environ.get(
-    "STEADYDISK_RELEASE_0_3_BINARY", REPOSITORY / "build/release-0.3/steadydisk"))
 NEWEST_VERSION = 6  # The cluster version that BINARY supports.
+MIN_SERVING_VERSION = 5  # That of OLD_BINARY.
 MIB = 1 << 20
 # Only ends a test that hangs. It is far above any expected duration.
 TIMEOUT_SECONDS = 180
@@ -146,6 +145,12 @@ class Cluster:
         assert upgrade["cluster_version"] < upgrade["target_version"]
         reply = self.query_json("upgrade", "finalize", "--forget-clients")
         assert reply == {"cluster_version": upgrade["target_version"]}
+
+    def finalize_until_serving(self):
+        """Raises a stored cluster to the lowest version that serves its volumes."""
+        while self.get_status()["upgrade"]["cluster_version"] < MIN_SERVING_VERSION:
+            self.finalize_upgrade()
+        self.wait_until_healthy()
 
     def create_attached_volume(self, name, size_bytes, gateway="gateway-0"):
         self.run_command("volume", "create", name, "--size", size_bytes)

@@ -1,2 +1,1 @@
 add_component(nbd DEPENDS steadydisk_access steadydisk_reload TEST_DEPENDS steadydisk_simio)
-add_subdirectory(ledger)

@@ -18,8 +18,8 @@ constexpr std::array<std::byte, 124> kExportNamePadding{};
 
 }  // namespace
 
-Handshake::Handshake(Connection& connection, VolumeDirectory& directory, ClientRegistry* registry)
-    : connection_(connection), directory_(directory), registry_(registry) {
+Handshake::Handshake(Connection& connection, VolumeDirectory& directory)
+    : connection_(connection), directory_(directory) {
   if (connection_.get_peer_identity() == nullptr) {
     connection_.send(Packet(kGreetingMagic, kOptionMagic, kHandshakeFlags).get_bytes());
   }
@@ -66,9 +66,6 @@ Result<Handshake::Progress> Handshake::handle_option(Option option,
     case Option::kSetMetaContext:
       handle_meta_context(option, PacketReader(payload));
       break;
-    case Option::kForgetClients:
-      handle_forget_clients({reinterpret_cast<const char*>(payload.data()), payload.size()});
-      break;
     default:
       send_error(option, OptionReply::kUnsupported,
                  fmt::format("option={} is not supported", static_cast<uint32_t>(option)));
@@ -96,45 +93,12 @@ Result<Handshake::Progress> Handshake::handle_export_name(std::string_view name)
   if (!selected) {
     return tl::unexpected(std::move(selected.error()));
   }
-  last_replies_.append(export_.volume->get_size(), get_export_flags(*export_.volume));
+  Packet reply(export_.volume->get_size(), get_export_flags(*export_.volume));
   if (!omits_padding_) {
-    last_replies_.append(std::span<const std::byte>(kExportNamePadding));
+    reply.append(std::span<const std::byte>(kExportNamePadding));
   }
+  connection_.send(reply.get_bytes());
   return Progress::kComplete;
-}
-
-bool Handshake::try_send_last_replies(Callback<> on_progress) {
-  if (export_.registration && !export_.registration->poll_client_saved(std::move(on_progress))) {
-    return false;
-  }
-  connection_.send(last_replies_.get_bytes());
-  return true;
-}
-
-// A former TCP client must not be able to admit itself.
-void Handshake::handle_forget_clients(std::string_view name) {
-  if (connection_.get_peer_identity() != nullptr) {
-    send_error(Option::kForgetClients, OptionReply::kUnsupported,
-               "clients are forgotten only through the Unix socket");
-  } else if (const Result<> result = forget_clients(std::string(name)); !result) {
-    send_error(Option::kForgetClients, OptionReply::kUnknownExport, result.error().message);
-  } else {
-    send_reply(Option::kForgetClients, OptionReply::kAck);
-  }
-}
-
-Result<> Handshake::forget_clients(const std::string& name) {
-  return directory_.open_volume(name).and_then([&](const auto&) -> Result<> {
-    if (registry_ != nullptr) {
-      registry_->forget_clients(name);
-    }
-    if (std::ranges::count(directory_.list_names(), name) == 0) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the catalog marks the name {}; use `volume attach --forget-clients`",
-                        name);
-    }
-    return {};
-  });
 }
 
 void Handshake::handle_list() {
@@ -177,12 +141,8 @@ Handshake::Progress Handshake::handle_info(Option option, PacketReader reader) {
     replies.append(encode_option_reply(option, OptionReply::kInfo, Packet(InfoType::kName, name)));
   }
   replies.append(encode_option_reply(option, OptionReply::kAck, Packet()));
-  if (option == Option::kGo) {
-    last_replies_ = std::move(replies);
-    return Progress::kComplete;
-  }
   connection_.send(replies.get_bytes());
-  return Progress::kNegotiating;
+  return option == Option::kGo ? Progress::kComplete : Progress::kNegotiating;
 }
 
 void Handshake::handle_meta_context(Option option, PacketReader reader) {
@@ -248,13 +208,7 @@ Result<> Handshake::select_export(std::string_view name, std::unique_ptr<Volume>
     select_contexts(selected, selected_contexts_);
   }
   const ClientAddress address = connection_.get_client_address();
-  const Result<> admission = registry_ == nullptr
-                                 ? selected.volume->admit_client()
-                                 : registry_->register_client(*selected.volume, address)
-                                       .map([&](std::unique_ptr<ClientRegistration> registration) {
-                                         selected.registration = std::move(registration);
-                                       });
-  return admission.map([&] {
+  return selected.volume->admit_client().map([&] {
     selected.volume->record_client_process(address);
     directory_.record_open("open_nbd", std::string(name), address, connection_.get_peer_identity());
     export_ = std::move(selected);

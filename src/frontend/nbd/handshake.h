@@ -25,24 +25,19 @@ class Handshake {
 
   // Sends the greeting, unless the connection has TLS: StartTlsNetwork has then exchanged the
   // greeting and the client flags.
-  Handshake(Connection& connection, VolumeDirectory& directory, ClientRegistry* registry);
+  Handshake(Connection& connection, VolumeDirectory& directory);
 
   Result<> handle_client_flags(uint32_t flags);
   Result<Progress> handle_option(Option option, std::span<const std::byte> payload);
   // For an option above kMaxOptionSize, whose payload the caller has discarded.
   Result<Progress> reject_oversized_option(Option option, uint32_t size);
 
-  // Call after kComplete. Sends the last replies and returns true, or as
-  // ClientRegistration::poll_client_saved.
-  bool try_send_last_replies(Callback<> on_progress);
-  // Call once, after that.
+  // Call once, after kComplete.
   Export take_export() { return std::move(export_); }
 
  private:
   Result<Progress> handle_export_name(std::string_view name);
   void handle_list();
-  void handle_forget_clients(std::string_view name);
-  Result<> forget_clients(const std::string& name);
   Progress handle_info(Option option, PacketReader reader);
   void handle_meta_context(Option option, PacketReader reader);
 
@@ -56,13 +51,11 @@ class Handshake {
 
   Connection& connection_;
   VolumeDirectory& directory_;
-  ClientRegistry* registry_;
   bool omits_padding_ = false;
   // The selection holds only for the export that it named.
   std::string context_export_name_;
   std::vector<std::string> selected_contexts_;
   Export export_;
-  Packet last_replies_;
 };
 
 }  // namespace steadydisk::nbd

@@ -35,7 +35,6 @@ enum class Option : uint32_t {
   kStructuredReply = 8,
   kListMetaContext = 9,
   kSetMetaContext = 10,
-  kForgetClients = 0x53444643,  // "SDFC". A private option, whose data is an export's name.
 };
 
 enum class OptionReply : uint32_t {

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "base/result.h"
-#include "frontend/nbd/client_registry.h"
 #include "frontend/nbd/protocol.h"
 #include "volume/request_validation.h"
 #include "volume/volume.h"
@@ -24,7 +23,6 @@ struct Export {
   std::vector<std::string> contexts;  // The selected metadata contexts. Their ids count from 1.
   DeviceGeometry geometry;            // As announced.
   bool is_background = false;
-  std::unique_ptr<ClientRegistration> registration;  // Null without a ClientRegistry.
   // Without `volume`: the exports whose plain names the client has used, and their clean end.
   std::vector<ExportToken> ended_tokens;
   Callback<> on_clean_end;

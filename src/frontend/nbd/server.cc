@@ -21,15 +21,10 @@ namespace {
 
 class Server final : public NbdServer {
  public:
-  Server(EventLoop& loop, VolumeDirectory& directory, const NbdLimits& limits,
-         ClientRegistry* registry)
+  Server(EventLoop& loop, VolumeDirectory& directory, const NbdLimits& limits)
       : limits_(limits),
         budget_(loop, limits_.memory, [this] { close_stalled_sessions(); }),
-        context_{.loop = loop,
-                 .directory = directory,
-                 .budget = budget_,
-                 .limits = limits_,
-                 .registry = registry} {}
+        context_{.loop = loop, .directory = directory, .budget = budget_, .limits = limits_} {}
 
   Result<> add_listener(Network& network, const std::string& address) override {
     Endpoint endpoint{&network, address};
@@ -231,9 +226,8 @@ class Server final : public NbdServer {
 Result<std::unique_ptr<NbdServer>> NbdServer::start_server(EventLoop& loop, Network& network,
                                                            VolumeDirectory& directory,
                                                            const std::string& address,
-                                                           const NbdLimits& limits,
-                                                           nbd::ClientRegistry* registry) {
-  auto server = std::make_unique<nbd::Server>(loop, directory, limits, registry);
+                                                           const NbdLimits& limits) {
+  auto server = std::make_unique<nbd::Server>(loop, directory, limits);
   if (auto result = server->add_listener(network, address); !result) {
     return tl::unexpected(std::move(result.error()));
   }

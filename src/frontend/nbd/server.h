@@ -5,7 +5,6 @@
 #include <string>
 
 #include "base/result.h"
-#include "frontend/nbd/client_registry.h"
 #include "frontend/nbd/nbd_limits.h"
 #include "io/event_loop.h"
 #include "io/network.h"
@@ -20,13 +19,11 @@ namespace steadydisk {
 // A reload requires the first listener to be a Unix socket of a UringNetwork.
 class NbdServer : public reload::FrontEnd {
  public:
-  // `loop`, `network`, `directory` and `registry` must outlive the server. `address` is as in
-  // Network.
+  // `loop`, `network` and `directory` must outlive the server. `address` is as in Network.
   static Result<std::unique_ptr<NbdServer>> start_server(EventLoop& loop, Network& network,
                                                          VolumeDirectory& directory,
                                                          const std::string& address,
-                                                         const NbdLimits& limits = {},
-                                                         nbd::ClientRegistry* registry = nullptr);
+                                                         const NbdLimits& limits = {});
   virtual ~NbdServer() = default;
 
   // Serves another address, with the same limits. `network` must outlive the server.

@@ -66,11 +66,9 @@ Session::Session(const Context& context, std::unique_ptr<Connection> connection,
 Session::Session(const Context& context, std::unique_ptr<Connection> connection,
                  Callback<> on_finished)
     : Session(context, std::move(connection), std::move(on_finished), Export()) {
-  handshake_ = std::make_unique<Handshake>(*connection_, context.directory, context.registry);
+  handshake_ = std::make_unique<Handshake>(*connection_, context.directory);
   handshake_timer_.start(context.limits.handshake_timeout, [this] {
-    fail_connection(state_ == State::kClientSave
-                        ? "neither a file nor a manager has recorded the new client"
-                        : "the handshake timed out");
+    fail_connection("the handshake timed out");
     finish_event();
   });
   is_remote() ? expect_input(State::kOptionHeader, header_.data(), kOptionHeaderSize)
@@ -84,10 +82,6 @@ Session::~Session() { record_end(); }
 void Session::record_end() {
   if (state_ == State::kDisconnecting) {
     record_clean_end();
-  }
-  if (export_.registration &&
-      (state_ == State::kDisconnecting || (!is_remote() && is_abandoned()))) {
-    export_.registration->record_client_end();
   }
 }
 
@@ -272,7 +266,6 @@ void Session::finish_event() {
 bool Session::await_saved_end() {
   if (export_.volume && export_.volume->is_read_only()) {
     record_end();
-    export_.registration.reset();
     export_.volume.reset();
     if (context_.directory.save_users(lifetime_.bind([this] { handle_close(); }))) {
       linger_timer_.start(kLingerTimeout, [this] { handle_close(); });
@@ -335,8 +328,6 @@ void Session::run_step() {
       return process_option_header();
     case State::kOptionPayload:
       return process_option_payload();
-    case State::kClientSave:
-      return finish_handshake();
     case State::kRequestHeader:
       return process_request_header();
     case State::kAdmission:
@@ -387,15 +378,11 @@ void Session::process_option_payload() {
     case Handshake::Progress::kAborted:
       return expect_input(State::kDisconnecting, nullptr, 0);
     case Handshake::Progress::kComplete:
-      return expect_input(State::kClientSave, nullptr, 0);
+      return finish_handshake();
   }
 }
 
 void Session::finish_handshake() {
-  if (!handshake_->try_send_last_replies([this] { resume_input(); })) {
-    is_blocked_ = true;
-    return;
-  }
   export_ = handshake_->take_export();
   handshake_.reset();
   handshake_timer_.cancel();
@@ -471,9 +458,6 @@ void Session::execute_request() {
                        get_charged_bytes(request_, export_));
   }
 
-  if (export_.registration) {
-    export_.registration->record_request(is_mutation(request_));
-  }
   ++executing_count_;
   const auto on_mutated = [this, request = request_](Result<> result) {
     result ? complete_request(request, encode_success(request))

@@ -36,7 +36,6 @@ class Session final : private WriterOrder::Source {
     VolumeDirectory& directory;
     MemoryBudget& budget;
     const NbdLimits& limits;
-    ClientRegistry* registry = nullptr;
   };
 
   // `on_finished` must destroy the session.
@@ -80,7 +79,6 @@ class Session final : private WriterOrder::Source {
     kClientFlags,
     kOptionHeader,
     kOptionPayload,
-    kClientSave,
     kRequestHeader,
     kAdmission,
     kRequestPayload,

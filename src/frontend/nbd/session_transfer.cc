@@ -134,7 +134,6 @@ void Session::export_connection(proto::reload::NbdConnection& state,
     append_input(payload_.get_bytes(), missing_size_);
   }
   append_input(std::span(backlog_).subspan(backlog_offset_), 0);
-  export_.registration.reset();  // The client has not ended, although its connection looks closed.
   state.set_socket_descriptor(descriptors.add_descriptor(
       dynamic_cast<TransferableConnection&>(*connection_).release_socket(input)));
 }
@@ -159,9 +158,6 @@ Result<Export> reopen_export(const Session::Context& context,
       })
       .map([&] {
         target.volume->record_client_process(address);
-        if (context.registry != nullptr) {
-          target.registration = context.registry->adopt_client(*target.volume, address);
-        }
         return std::move(target);
       });
 }

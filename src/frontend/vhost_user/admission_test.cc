@@ -234,7 +234,6 @@ class TwoDiskFixture : public ServerFixture {
     Result<std::unique_ptr<Volume>> open_volume(const std::string& name) override {
       return (get_plain_name(name) == "second" ? second : first_).open_volume(name);
     }
-    FormatVersion get_cluster_version() const override { return first_.cluster_version; }
 
     FakeDirectory second;
 
@@ -564,13 +563,6 @@ TEST_F(StopOrderTest, IntactGuestIgnoresTheStopOrderOfAnAbortedMigration) {
   connect_client(*client);
   answer_barriers();
   run_expected_failure([&] { EXPECT_THAT(list_pending_slots(), ElementsAre(3)); });
-}
-
-TEST_F(StopOrderTest, RingsHaveNoStopOrderBelowClusterVersion5) {
-  volume.cluster_version = kRelease03Version;
-  migrate_without_failure();
-  EXPECT_EQ(load_used_flags(*client), 0);
-  EXPECT_EQ(load_used_flags(*second_client), 0);
 }
 
 // A signal can end a process at any boundary of a system call.

@@ -51,7 +51,6 @@ class FakeDirectory final : public VolumeDirectory {
     }
     return std::make_unique<Handle>(*this, is_plain_name(name) && is_plain_name_refused);
   }
-  FormatVersion get_cluster_version() const override { return cluster_version; }
 
   void complete_request(size_t index, Result<> result = {}) {
     PendingRequest request = std::move(requests.at(index));
@@ -75,7 +74,6 @@ class FakeDirectory final : public VolumeDirectory {
   std::vector<std::byte> bytes;
   ExportToken token = 0x1122334455667788;  // A change ends the open handles.
   std::deque<PendingRequest> requests;
-  FormatVersion cluster_version = kNewestVersion;
   bool is_plain_name_refused = false;
   bool is_migrating = false;
   std::string stall_cause;

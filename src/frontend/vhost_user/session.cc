@@ -253,7 +253,7 @@ Result<> Session::handle_message(Message& message) {
     if (Result<> begun = begin_migration_check(); !begun) {
       return begun;
     }
-  } else if (type == kSetLogBase && is_stop_order_enabled()) {
+  } else if (type == kSetLogBase) {
     if (Result<> locked = lock_dirty_log(*settings_.get_dirty_log(), get_device_token()); !locked) {
       return locked;
     }
@@ -424,11 +424,6 @@ void Session::flag_unserved_ring(uint32_t index, const QueueSettings& settings) 
   }
 }
 
-// A destination of release 0.3.0 would not report the last device to another gateway.
-bool Session::is_stop_order_enabled() const {
-  return context_.directory.get_cluster_version() > kRelease03Version;
-}
-
 // It is the same on each connection of a started device, also after the end of its attachment.
 ExportToken Session::get_device_token() const {
   const std::optional<InflightRegion>& region = settings_.get_inflight_region();
@@ -444,7 +439,7 @@ Result<> Session::record_stop_order(uint32_t index, bool was_started) {
   }
   return unlock_dirty_log(*dirty_log, get_device_token()).map([&](StopOrder order) {
     const Result<QueueSettings> queue = settings_.make_queue_settings(index);
-    if (!was_started || !is_stop_order_enabled() || !queue || !queue->memory->is_logging()) {
+    if (!was_started || !queue || !queue->memory->is_logging()) {
       return;
     }
     // A ring keeps the order from an earlier front end until it has been served in this one.

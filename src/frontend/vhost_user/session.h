@@ -89,7 +89,6 @@ class Session {
   Result<> update_queues(std::optional<uint32_t> changed_index);
   Result<> start_queue(uint32_t index, const QueueSettings& settings);
   void flag_unserved_ring(uint32_t index, const QueueSettings& settings);
-  bool is_stop_order_enabled() const;
   ExportToken get_device_token() const;
   Result<> record_stop_order(uint32_t index, bool was_started);
   Result<> begin_migration_check();

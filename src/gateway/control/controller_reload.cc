@@ -6,12 +6,8 @@
 namespace steadydisk {
 
 Result<> GatewayController::check_reload_possible() const {
-  if (const FormatVersion version = runtime_.versions.get_cluster_version();
-      version < kExportTokenVersion) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "cluster_version={} is below {}; run `upgrade finalize`, or restart the gateway", version,
-        kExportTokenVersion);
+  if (Result<> allowed = check_cluster_version(); !allowed) {
+    return allowed;
   }
   if (!is_admitted() || context_.is_replaced) {
     return make_error(ErrorCode::kFailedPrecondition, "it has not passed its identity check");

@@ -1,20 +1,20 @@
 #include "gateway/control/gateway_controller.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "control/health_report.h"
+#include "control/ledger_migration.h"
 
 namespace steadydisk {
 
 GatewayController::GatewayController(Environment environment, ClusterId cluster_id)
     : environment_(std::move(environment)),
-      clients_(environment_.options.client_tracker != nullptr ? *environment_.options.client_tracker
-                                                              : get_null_client_tracker()),
       context_(runtime_, cluster_id, environment_.metrics),
       state_file_(runtime_.loop, environment_.state_file, exports_,
                   {.make_state = [this] { return make_state(); },
-                   .on_saved = [this] { clients_.handle_state_save(); },
                    .on_change = [this] { schedule_advance(); }}),
       nodes_(context_, exports_,
              {.on_address_change = [this] { state_file_.mark_changed(); },
@@ -71,12 +71,36 @@ void GatewayController::load_state(const proto::GatewayState& state) {
   }
   exports_.get_users().load_state(state, state.boot_id() == environment_.options.boot_id,
                                   runtime_.loop.get_time());
-  clients_.start_tracking({.name = environment_.options.name,
-                           .cluster_id = get_cluster_id(),
-                           .session_id = environment_.session_id,
-                           .on_change = lifetime_.bind([this] { state_file_.mark_changed(); }),
-                           .on_progress = lifetime_.bind([this] { schedule_advance(); })},
-                          has_state_file ? &state : nullptr);
+  load_ledger(state.clients());
+  if (const Result<> allowed = check_cluster_version(); !allowed) {
+    spdlog::warn("{}", allowed.error().message);
+  }
+}
+
+// The catalog's copy becomes permanent marks. These only cover the time until then.
+void GatewayController::load_ledger(const proto::ExportClients& ledger) {
+  const GatewayOptions& options = environment_.options;
+  ledger_ = ledger;
+  auto& clients = *ledger_.mutable_clients();
+  const auto has_rebooted_since = [&](const proto::ExportClient& client) {
+    return (client.process_id() != 0 || client.process_inode() != 0) &&
+           ledger.boot_id() != options.boot_id;
+  };
+  clients.erase(std::remove_if(clients.begin(), clients.end(), has_rebooted_since), clients.end());
+  proto::ExportMarks marks;
+  add_ledger_marks(clients, marks);
+  exports_.get_plain_names().set_ledger_marks(std::move(marks));
+}
+
+Result<> GatewayController::check_cluster_version() const {
+  if (const FormatVersion version = runtime_.versions.get_cluster_version();
+      version < kMinServingVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "release {} serves no volume at cluster_version={}, which is below {}; run "
+                      "`steadydisk upgrade finalize`, on release 0.4.0 if the cluster still has it",
+                      get_release(), version, kMinServingVersion);
+  }
+  return {};
 }
 
 proto::GatewayState GatewayController::make_state() {
@@ -92,7 +116,7 @@ proto::GatewayState GatewayController::make_state() {
   if (!state.users().empty()) {
     state.set_boot_id(environment_.options.boot_id);
   }
-  clients_.fill_state(state);
+  *state.mutable_clients() = ledger_;
   nodes_.fill_state(state);
   return state;
 }
@@ -101,11 +125,6 @@ void GatewayController::handle_new_connection() {
   release_requests_.clear();
   heartbeats_.handle_new_connection();
   state_file_.reset_revisions();
-}
-
-void GatewayController::handle_registration(const proto::GatewayRegistered& registered) {
-  clients_.handle_registration(registered);
-  schedule_advance();
 }
 
 void GatewayController::handle_message(const proto::FromManager& message) {
@@ -126,9 +145,6 @@ void GatewayController::handle_message(const proto::FromManager& message) {
   } else if (message.has_release_request()) {
     release_requests_[message.release_request().volume_id()] = message.release_request();
     schedule_advance();
-  } else if (message.has_saved_client_sequence()) {
-    clients_.handle_catalog_save(message.saved_client_sequence());
-    schedule_advance();
   }
 }
 
@@ -144,6 +160,12 @@ void GatewayController::apply_update(const proto::AssignmentUpdate& update) {
     return;
   }
   state_file_.set_received_revision(update.revision());
+  // A manager of this release has converted its copy of the ledger before it sends any marks.
+  if (!ledger_.clients().empty() && update.has_export_marks() && check_cluster_version() &&
+      manager_.get_link().get_version() >= kRelease05Version) {
+    load_ledger({});
+    state_file_.mark_changed();
+  }
   for (const proto::VolumeAssignment& assignment : update.volumes()) {
     if (!assignment.is_release_pending()) {
       release_requests_.erase(assignment.volume_id());
@@ -160,7 +182,6 @@ bool GatewayController::answer_release_request(const proto::ReleaseRequest& requ
       state_file_.get_received_revision() < std::max<uint64_t>(request.revision(), 1)) {
     return false;
   }
-  clients_.forget_exited_processes();
   forget_absent_users();
   const std::optional<bool> is_released =
       exports_.try_release(request.volume_id(), request.grant());
@@ -195,7 +216,7 @@ void GatewayController::schedule_advance() {
 
 void GatewayController::advance_state() {
   is_advance_scheduled_ = false;
-  if (is_admitted() && exports_.advance_attachments(restart_count_)) {
+  if (is_admitted() && check_cluster_version() && exports_.advance_attachments(restart_count_)) {
     state_file_.mark_changed();
   }
   std::erase_if(release_requests_,
@@ -207,9 +228,6 @@ void GatewayController::advance_state() {
     exports_.get_keys().erase_unused_keys();
   }
   heartbeats_.refresh_alarms();
-  if (!is_suspended_) {
-    clients_.advance_saves();
-  }
   send_heartbeat();
 }
 
@@ -220,9 +238,6 @@ void GatewayController::run_periodic_tasks() {
         {ErrorCode::kAlreadyExists,
          fmt::format("another process with the name '{}' has taken over this gateway's volumes",
                      environment_.options.name)});
-  }
-  if (!is_suspended_) {
-    clients_.run_periodic_checks();
   }
   forget_absent_users();
   heartbeats_.start_period();
@@ -240,8 +255,7 @@ void GatewayController::run_periodic_tasks() {
 void GatewayController::send_heartbeat() {
   if (manager_.is_registered()) {
     proto::ToManager message;
-    *message.mutable_gateway_heartbeat() =
-        heartbeats_.build_heartbeat(manager_.get_link().get_version());
+    *message.mutable_gateway_heartbeat() = heartbeats_.build_heartbeat();
     manager_.get_link().send(message);
   }
 }

@@ -34,11 +34,13 @@ class GatewayController final : public reload::Core {
   ExportTable& get_exports() { return exports_; }
   void save_state(Callback<> on_done) { state_file_.request_save(std::move(on_done)); }
   bool is_admitted() const { return admission_.is_admitted(); }
+  // Below kMinServingVersion, the gateway keeps its assignments, but fences and opens nothing.
+  Result<> check_cluster_version() const;
 
   // Call once, before the handlers. `state` has no cluster_id if the gateway had no state file.
   void load_state(const proto::GatewayState& state);
   void handle_new_connection();
-  void handle_registration(const proto::GatewayRegistered& registered);
+  void handle_registration() { schedule_advance(); }
   void handle_message(const proto::FromManager& message);
   void run_periodic_tasks();
 
@@ -68,6 +70,7 @@ class GatewayController final : public reload::Core {
     exports_.import_volumes(transfer, import_connections);
   }
 
+  void load_ledger(const proto::ExportClients& ledger);
   proto::GatewayState make_state();
   void update_directory(const google::protobuf::RepeatedPtrField<proto::NodeAddress>& nodes);
   void apply_update(const proto::AssignmentUpdate& update);
@@ -82,16 +85,16 @@ class GatewayController final : public reload::Core {
   Environment environment_;
   Runtime runtime_ = environment_.runtime;
   GatewayManagerSession& manager_ = environment_.manager;
-  ClientTracker& clients_;
   std::optional<RequestLoops> request_loops_;
   GatewayContext context_;
-  ExportTable exports_{context_, clients_};
+  ExportTable exports_{context_};
   GatewayStateFile state_file_;
   GatewayNodeDirectory nodes_;
   StartupAdmission admission_;
   HeartbeatBuilder heartbeats_{{runtime_.network, context_, environment_.metrics, exports_,
-                                clients_, state_file_, nodes_, admission_}};
+                                state_file_, nodes_, admission_}};
   uint64_t restart_count_ = 1;
+  proto::ExportClients ledger_;                                 // See GatewayState.clients.
   std::map<uint64_t, proto::ReleaseRequest> release_requests_;  // Unanswered, by volume_id.
   bool is_suspended_ = environment_.options.predecessor_session_id != 0;
   bool is_advance_scheduled_ = false;

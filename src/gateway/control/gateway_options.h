@@ -8,7 +8,6 @@
 namespace steadydisk {
 
 class AuditLog;
-class ClientTracker;
 class KeyCache;
 class LoopThread;
 class SpreadPolicy;
@@ -22,9 +21,8 @@ struct GatewayOptions {
   std::string socket_path;
   std::string nbd_socket;            // Where it listens. Under systemd, that is not `socket_path`.
   std::string vhost_user_directory;  // For `volume show`. Empty if there are no such sockets.
-  ClientTracker* client_tracker = nullptr;  // Optional. It must outlive the gateway.
-  AuditLog* audit_log = nullptr;            // Optional. It must outlive the gateway.
-  KeyCache* key_cache = nullptr;            // Optional. It must outlive the gateway.
+  AuditLog* audit_log = nullptr;     // Optional. It must outlive the gateway.
+  KeyCache* key_cache = nullptr;     // Optional. It must outlive the gateway.
   // Of the request loops beside the control loop. They and their policy must outlive the gateway.
   std::vector<LoopThread*> request_threads;
   SpreadPolicy* spread_policy = nullptr;

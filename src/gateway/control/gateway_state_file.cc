@@ -121,7 +121,6 @@ void GatewayStateFile::handle_save(const Result<>& result, ExportTable::Grants g
   applied_revision_ = saving_revision_;
   if (result) {
     save_error_.reset();
-    handlers_.on_saved();
     exports_.set_saved_grants(std::move(grants));
     save_timer_.start(kSavePausePerVolume * exports_.get_volume_count(),
                       [this] { handlers_.on_change(); });

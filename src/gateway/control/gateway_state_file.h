@@ -22,7 +22,6 @@ class GatewayStateFile {
  public:
   struct Handlers {
     std::function<proto::GatewayState()> make_state;  // Without the assignments.
-    Callback<> on_saved;
     Callback<> on_change;  // Must only schedule a call of advance_saves().
   };
 

@@ -30,7 +30,7 @@ void HeartbeatBuilder::refresh_alarms() {
   }
 }
 
-proto::GatewayHeartbeat HeartbeatBuilder::build_heartbeat(FormatVersion connection_version) {
+proto::GatewayHeartbeat HeartbeatBuilder::build_heartbeat() {
   proto::GatewayHeartbeat heartbeat = faults_;
   heartbeat.set_applied_revision(sources_.state_file.get_applied_revision());
   sources_.exports.describe_attachments(heartbeat);
@@ -38,16 +38,11 @@ proto::GatewayHeartbeat HeartbeatBuilder::build_heartbeat(FormatVersion connecti
   heartbeat.set_is_starting(!sources_.admission.is_admitted());
   sources_.nodes.take_probe_answers(heartbeat);
   if (sources_.admission.is_admitted()) {
-    // A duplicate process must not replace the manager's copy of the clients.
-    sources_.clients.fill_heartbeat(heartbeat);
     heartbeat.set_duplicate_location(sources_.admission.get_announcer().get_duplicate_location());
   }
   if (const std::optional<Error>& error = sources_.state_file.get_save_error()) {
     add_alarm(heartbeat, proto::Alarm::STATE_FILE_UNWRITABLE, /*volume_id=*/0,
               "cannot save the state file: " + error->message);
-  }
-  if (connection_version < 4) {
-    downgrade_alarms(heartbeat);
   }
   if (std::exchange(are_statistics_due_, false)) {
     auto& pool = sources_.context.pool;

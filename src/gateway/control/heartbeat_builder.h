@@ -18,7 +18,6 @@ class HeartbeatBuilder {
     GatewayContext& context;
     GatewayMetrics& metrics;
     ExportTable& exports;
-    ClientTracker& clients;
     GatewayStateFile& state_file;
     GatewayNodeDirectory& nodes;
     StartupAdmission& admission;
@@ -32,7 +31,7 @@ class HeartbeatBuilder {
   // Lets a resolved alarm end before the next period.
   void refresh_alarms();
   const proto::GatewayHeartbeat& get_faults() const { return faults_; }
-  proto::GatewayHeartbeat build_heartbeat(FormatVersion connection_version);
+  proto::GatewayHeartbeat build_heartbeat();
 
  private:
   Sources sources_;

@@ -35,7 +35,6 @@ void GatewayManagerSession::send_registration() {
   proto::ToManager message;
   proto::RegisterGateway& registration = *message.mutable_register_gateway() = identity_;
   handlers_.fill_registration(registration);
-  registration.set_accepts_group_changes(true);  // For a manager of 0.2.1.
   const proto::GatewayInventory inventory = handlers_.collect_inventory(/*with_groups=*/false);
   registration.set_export_mark_sequence(inventory.export_marks().sequence());
   for (const proto::VolumeAssignment& assignment : inventory.volumes()) {

@@ -84,7 +84,7 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   void set_stall_cause(const std::string& cause) override { stall_cause_ = cause; }
   Result<> admit_client() override {
     for (const ExportUse& use : list_uses()) {
-      if (use.has_plain_name && has_export_tokens(session_->context_)) {
+      if (use.has_plain_name) {
         if (Result<> allowed = plain_names_.check_plain_name({use.plain_name, use.token});
             !allowed) {
           return allowed;
@@ -126,10 +126,8 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
   }
   std::vector<ExportToken> list_ended_base_tokens() const override { return ended_base_tokens_; }
   void record_client_process(const ClientAddress& client) override {
-    if (has_export_tokens(session_->context_)) {
-      for (const ExportUse& use : list_uses()) {
-        user_entries_.push_back(users_.add_connection(use, client));
-      }
+    for (const ExportUse& use : list_uses()) {
+      user_entries_.push_back(users_.add_connection(use, client));
     }
   }
   void await_reconnection() override {
@@ -151,10 +149,6 @@ class ExportHandle final : public Volume, private VolumeSession::Lease {
 
   std::shared_ptr<void> subscribe_to_sole_use(uint64_t previous_stamp,
                                               Callback<uint64_t> on_change) override {
-    // A process of release 0.3.0 could serve in between, and would leave no trace.
-    if (session_->context_.pool.get_runtime().versions.get_cluster_version() <= kRelease03Version) {
-      return nullptr;
-    }
     return plain_names_.subscribe_to_sole_use(token_, previous_stamp, std::move(on_change));
   }
 

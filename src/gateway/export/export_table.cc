@@ -35,7 +35,6 @@ void ExportTable::Entry::visit_sessions(absl::FunctionRef<void(VolumeSession&)> 
 }
 
 bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
-  clients_.begin_update(update);
   plain_names_.begin_update(update);
   for (const proto::GroupChange& change : update.group_changes()) {
     set_group(get_entry(change.volume_id()), change.is_origin(), change.index(), change.placement(),
@@ -65,7 +64,6 @@ bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
   for (const proto::VolumeAssignment& received : update.volumes()) {
     has_header_changed |= assign_volume(received);
   }
-  clients_.finish_update(update, [this](uint64_t id) { return entries_.contains(id); });
   has_header_changed |= plain_names_.finish_update(update);
   while (!context_.name_checks.empty() &&
          context_.name_checks.begin()->first <= update.name_check_id()) {
@@ -102,7 +100,7 @@ bool ExportTable::assign_volume(const proto::VolumeAssignment& received) {
   if (received.grant() != 0 && received.grant() < entry.get_header().grant()) {
     return false;  // From a former leader.
   }
-  // The state file, a VolumeAccess and a manager of version 1 list the groups in the assignment.
+  // The state file and a VolumeAccess list the groups in the assignment.
   auto ticket = received.access_tickets().begin();
   for (const bool is_origin : {false, true}) {
     size_t index = 0;
@@ -179,10 +177,9 @@ void ExportTable::publish_attachment(const Entry& entry) {
 // Ends the sessions that the assignment no longer covers, and updates the others.
 void ExportTable::update_sessions(uint64_t volume_id, Entry& entry) {
   const proto::VolumeAssignment& header = entry.get_header();
-  clients_.update_exports(volume_id, header);
   plain_names_.update_exports(volume_id, header);
   const uint64_t known_grant = get_known_handover_grant(header);
-  const bool has_token_changed = known_grant > entry.handover_grant && has_export_tokens(context_);
+  const bool has_token_changed = known_grant > entry.handover_grant;
   if (known_grant >= entry.handover_grant || header.grant() == 0) {
     entry.handover_grant = known_grant;
     found_handover_volume_ids_.erase(volume_id);
@@ -216,7 +213,6 @@ void ExportTable::drop_session(uint64_t volume_id, Entry& entry) {
   const std::shared_ptr<VolumeSession> session = std::exchange(entry.session, nullptr);
   session->end_session({ErrorCode::kFenced, "the volume was detached from this gateway"});
   on_attachment(volume_id, std::nullopt, nullptr);
-  clients_.handle_session_end(volume_id, session->get_attachment().get_assigned_grant().number);
   if (entry.get_header().grant() != 0) {
     displaced_grants_[volume_id] = entry.get_header().grant();
   }
@@ -230,12 +226,9 @@ bool ExportTable::adopt_found_handover(uint64_t volume_id, Entry& entry) {
       found_grant > entry.handover_grant) {
     entry.handover_grant = found_grant;
     found_handover_volume_ids_.insert(volume_id);
-    if (has_export_tokens(context_)) {
-      return true;
-    }
-    publish_attachment(entry);
+    return true;
   }
-  return state == State::kFenced && clients_.has_client_before(volume_id, found_grant);
+  return false;
 }
 
 void ExportTable::join_snapshot_clock(Entry& entry) {
@@ -266,7 +259,7 @@ ExportTable::Grants ExportTable::append_assignments(StateFile::Parts& state) con
 
 proto::GatewayInventory ExportTable::collect_inventory(bool with_groups) const {
   proto::GatewayInventory inventory;
-  if (has_export_tokens(context_)) {
+  if (context_.pool.get_runtime().versions.get_cluster_version() >= kExportTokenVersion) {
     *inventory.mutable_export_marks() = get_marks();
     inventory.set_is_from_manager(plain_names_.are_marks_from_manager());
   }
@@ -364,10 +357,6 @@ bool ExportTable::advance_attachments(uint64_t min_restart_count) {
 void ExportTable::use_grant_if_ready(Entry& entry, uint64_t min_restart_count) {
   VolumeSession& session = *entry.session;
   const Attachment& attachment = session.get_attachment();
-  if (attachment.get_state() == State::kServing) {
-    clients_.handle_serving(entry.get_header().volume_id(), attachment.get_grant().number,
-                            session.get_handover_grant());
-  }
   const Attachment::Grant grant =
       attachment.is_renewal_due() ? attachment.get_assigned_grant() : attachment.get_grant();
   // After a restart, the clients would reconnect to an older grant in the state file, or to another
@@ -414,12 +403,10 @@ std::optional<bool> ExportTable::try_release(uint64_t volume_id, uint64_t grant)
 bool ExportTable::has_dependent_client(const Entry& entry) const {
   const proto::VolumeAssignment& header = entry.get_header();
   const GatewayContext::OpenSnapshots uses = list_open_snapshots();
-  bool has_volume_client = entry.session->has_lease() ||
-                           std::ranges::count(users_.get_awaited_users(), compute_token(entry),
-                                              &proto::ExportUser::token) > 0;
-  clients_.visit_disconnected_clients([&](const proto::ExportClient& client) {
-    has_volume_client |= client.volume_id() == header.volume_id() && client.snapshot_epoch() == 0;
-  });
+  const bool has_volume_client =
+      entry.session->has_lease() ||
+      std::ranges::count(users_.get_awaited_users(), compute_token(entry),
+                         &proto::ExportUser::token) > 0;
   return (has_volume_client && !entry.session->has_ended()) ||
          std::ranges::any_of(header.snapshots(), [&](const proto::SnapshotExport& snapshot) {
            return !snapshot.is_attached() && uses.contains({header.volume_id(), snapshot.epoch()});
@@ -433,18 +420,13 @@ GatewayContext::OpenSnapshots ExportTable::list_open_snapshots() const {
       snapshots.emplace(user.volume_id(), user.snapshot_epoch());
     }
   }
-  clients_.visit_disconnected_clients([&](const proto::ExportClient& client) {
-    if (client.snapshot_epoch() != 0) {
-      snapshots.emplace(client.volume_id(), client.snapshot_epoch());
-    }
-  });
   return snapshots;
 }
 
 std::vector<std::string> ExportTable::list_names() const {
   std::vector<std::string> names;
   const auto add_name = [&](const NamedExport& target) {
-    names.push_back(!has_export_tokens(context_) || plain_names_.check_plain_name(target)
+    names.push_back(plain_names_.check_plain_name(target)
                         ? target.name
                         : append_export_token(target.name, target.token));
   };
@@ -464,7 +446,7 @@ std::vector<std::string> ExportTable::list_names() const {
 Result<std::unique_ptr<Volume>> ExportTable::open_session(std::shared_ptr<VolumeSession> session,
                                                           const std::string& name,
                                                           ExportToken token) {
-  if (!is_plain_name(name) && !(has_export_tokens(context_) && matches_export_token(name, token))) {
+  if (!is_plain_name(name) && !matches_export_token(name, token)) {
     return make_error(ErrorCode::kNotFound,
                       "cannot open {}: its token is not that of the present export, so its "
                       "attachment or snapshot has ended",
@@ -565,7 +547,6 @@ proto::GatewayHeartbeat ExportTable::detect_faults() {
     }
   }
   keys_.add_alarms(report);
-  clients_.add_alarms(report);
   return report;
 }
 

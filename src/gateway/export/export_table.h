@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "discovery/group_search.h"
-#include "gateway/export/client_tracker.h"
 #include "gateway/export/export_handle.h"
 #include "gateway/export/key_table.h"
 #include "reload/participants.h"
@@ -24,8 +23,7 @@ class ExportTable {
   };
 
   // `context.on_change` must lead to a call of advance_attachments().
-  explicit ExportTable(GatewayContext& context, ClientTracker& clients = get_null_client_tracker())
-      : context_(context), clients_(clients) {}
+  explicit ExportTable(GatewayContext& context) : context_(context) {}
 
   // As AttachmentPublisher::set_attachment().
   std::function<void(uint64_t volume_id, const std::optional<NamedExport>&,
@@ -133,7 +131,6 @@ class ExportTable {
   void use_grant_if_ready(Entry& entry, uint64_t min_restart_count);
 
   GatewayContext& context_;
-  ClientTracker& clients_;
   PlainNameTable plain_names_{context_.pool.get_cluster_id()};
   ExportUsers users_;
   KeyTable keys_;

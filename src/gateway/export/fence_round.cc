@@ -28,8 +28,7 @@ void FenceRound::start_reads() {
     read_attachment(next_read_index_++, 0);
   }
   if (reading_indexes_.empty()) {
-    store_handover_grant(options_.fence, options_.volume_id, options_.handover_grant,
-                         options_.versions.get_cluster_version());
+    store_handover_grant(options_.fence, options_.handover_grant);
     start_fences();
   }
 }

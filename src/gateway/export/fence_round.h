@@ -14,8 +14,7 @@ namespace steadydisk {
 class FenceRound {
  public:
   struct Options {
-    const VersionState& versions;  // A reply during the round can raise the cluster version.
-    Fence fence;                   // Its restart count is a minimum.
+    Fence fence;  // Its restart count is a minimum.
     uint64_t volume_id = 0;
     uint64_t handover_grant = 0;  // A minimum too. See handover_record.h.
     size_t group_count = 0;

@@ -21,16 +21,13 @@ uint64_t get_base_grant(uint64_t grant) { return grant - std::min(grant, kHandov
 
 }  // namespace
 
-void store_handover_grant(Fence& fence, uint64_t volume_id, uint64_t handover_grant,
-                          FormatVersion cluster_version) {
-  uint64_t& restart_count = fence.attachment.restart_count;
-  if (cluster_version >= 4 && handover_grant != 0) {
+void store_handover_grant(Fence& fence, uint64_t handover_grant) {
+  uint64_t min_restart_count = 1;
+  if (handover_grant != 0) {
     fence.handover_grant = handover_grant;
-    restart_count = std::max(restart_count, kFirstUnpackedCount);
-  } else {
-    restart_count = std::max(
-        restart_count, encode_handover_grant(volume_id, fence.attachment.grant, handover_grant));
+    min_restart_count = kFirstUnpackedCount;
   }
+  fence.attachment.restart_count = std::max(fence.attachment.restart_count, min_restart_count);
 }
 
 // Release 0.1.0 copies the highest restart count that it has found to all its volumes and grants.

@@ -44,18 +44,16 @@ TEST(HandoverRecordTest, CountOfAnotherVolumeOrGrantIsNoRecord) {
 
 TEST(HandoverRecordTest, Version4HasItsOwnFieldAndExceedsEveryPackedCount) {
   constexpr uint64_t kGrant = uint64_t{1} << 40;
-  Fence packed{.attachment = {kGrant, 1}};
-  Fence unpacked = packed;
-  store_handover_grant(packed, kVolumeId, kGrant, /*cluster_version=*/2);
-  store_handover_grant(unpacked, kVolumeId, /*handover_grant=*/1, /*cluster_version=*/4);
-  EXPECT_EQ(packed.handover_grant, std::nullopt);
-  EXPECT_EQ(unpacked.handover_grant, 1U);
-  EXPECT_GT(unpacked.attachment.restart_count, packed.attachment.restart_count + 1000);
+  Fence fence{.attachment = {kGrant, 1}};
+  store_handover_grant(fence, /*handover_grant=*/1);
+  EXPECT_EQ(fence.handover_grant, 1U);
+  EXPECT_GT(fence.attachment.restart_count,
+            encode_handover_grant(kVolumeId, kGrant, kGrant) + 1000);
 }
 
 TEST(HandoverRecordTest, UnpackedCountWithoutTheFieldRecordsNothing) {
   Fence fence{.attachment = {5, 1}};
-  store_handover_grant(fence, kVolumeId, /*handover_grant=*/2, /*cluster_version=*/4);
+  store_handover_grant(fence, /*handover_grant=*/2);
   EXPECT_EQ(decode_handover_grant(kVolumeId, fence.attachment, /*own_grant=*/5), 0);
   EXPECT_EQ(decode_handover_grant(kVolumeId, fence.attachment, /*own_grant=*/6), 5);
 }

@@ -76,7 +76,8 @@ void PlainNameTable::bind_mark(const proto::ExportMark& mark) {
 
 Result<> PlainNameTable::check_plain_name(const NamedExport& target) const {
   // A token that only the groups show belongs to an export whose predecessor has no mark yet.
-  if (usages_.contains(target.token) && is_plain_name_allowed(marks_, target)) {
+  if (usages_.contains(target.token) && is_plain_name_allowed(marks_, target) &&
+      is_plain_name_allowed(ledger_marks_, target)) {
     return {};
   }
   return make_error(ErrorCode::kFailedPrecondition,

@@ -43,6 +43,8 @@ class PlainNameTable {
   bool finish_update(const proto::AssignmentUpdate& update);
 
   const proto::ExportMarks& get_marks() const { return marks_; }
+  // Further marks, which no AssignmentUpdate replaces. See control/ledger_migration.h.
+  void set_ledger_marks(proto::ExportMarks marks) { ledger_marks_ = std::move(marks); }
   // False while they are those of the state file.
   bool are_marks_from_manager() const { return are_marks_from_manager_; }
 
@@ -83,6 +85,7 @@ class PlainNameTable {
   uint64_t process_stamp_ = 0;
   uint64_t previous_process_stamp_ = 0;
   proto::ExportMarks marks_;
+  proto::ExportMarks ledger_marks_;
   bool are_marks_from_manager_ = false;
   bool are_new_exports_inherited_ = false;
   absl::flat_hash_map<ExportToken, UsagePointer> usages_;

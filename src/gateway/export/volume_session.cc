@@ -79,8 +79,7 @@ void VolumeSession::start_fence_round(uint64_t min_restart_count) {
   const VolumeLayout layout = get_layout(assignment_->header);
   fence_round_ = std::make_unique<FenceRound>(
       groups_.get_clients(),
-      FenceRound::Options{.versions = context_.pool.get_runtime().versions,
-                          .fence = {.attachment = {grant.number, min_restart_count},
+      FenceRound::Options{.fence = {.attachment = {grant.number, min_restart_count},
                                     .session_id = session_id_,
                                     .layout = layout},
                           .volume_id = assignment_->header.volume_id(),

@@ -15,10 +15,6 @@ namespace proto::reload {
 class Volume;
 }  // namespace proto::reload
 
-inline bool has_export_tokens(GatewayContext& context) {
-  return context.pool.get_runtime().versions.get_cluster_version() >= kExportTokenVersion;
-}
-
 // Why an export cannot serve.
 struct ExportFault {
   const char* reason;  // From control/volume_availability.h.

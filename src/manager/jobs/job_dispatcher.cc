@@ -260,14 +260,6 @@ bool JobDispatcher::assign_job(JobEntry& entry, ConnectionId id, const Worker& w
     fail_unprepared_job(context_, entry, prepared.error());
     return false;
   }
-  // Release 0.3.0 would return such a base as its result, even if a schedule will prune it.
-  for (proto::JobVolume& volume : *entry.record.mutable_job()->mutable_volumes()) {
-    if (worker.supported_version <= kRelease03Version &&
-        volume.base_identity() == volume.identity()) {
-      volume.clear_base_snapshot();
-      volume.clear_base_identity();
-    }
-  }
   *assignment.mutable_job() = job;
   assignment.set_failure_count(entry.record.failure_count());
   entry.connection_id = id;

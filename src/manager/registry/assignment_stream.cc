@@ -5,7 +5,6 @@
 
 #include "control/export_marks.h"
 #include "manager/state/attachment_state.h"
-#include "manager/state/client_copy.h"
 #include "manager/state/volume_copy.h"
 #include "manager/state/volume_description.h"
 
@@ -48,8 +47,7 @@ void fill_assignment(const ClusterState& state, const VolumeState& volume,
     assignment.set_is_standby(true);
     assignment.set_grant(get_standby_grant(volume));
   }
-  assignment.set_is_migration_source(is_attached && !record.standby_gateway().empty() &&
-                                     state.get_cluster_version() >= kExportTokenVersion);
+  assignment.set_is_migration_source(is_attached && !record.standby_gateway().empty());
   assignment.set_first_grant(record.first_grant());
   assignment.set_handover_grant(record.handover_grant());
   if (record.has_origin()) {
@@ -87,14 +85,6 @@ void AssignmentStream::start_revision(bool is_full) {
   revision_->set_name_check_id(sent_name_check_id_ = name_check_id_);
   if (std::exchange(gateway_.are_export_marks_dirty, false) || is_full) {
     *revision_->mutable_export_marks() = gateway_.export_marks;
-  }
-  auto& forgotten = gateway_.forgotten_client_names;
-  for (auto entry = forgotten.begin(); entry != forgotten.end();) {
-    if (update_forgotten_exports(context_.state, gateway_, entry->second)) {
-      revision_->add_forgotten_client_names(entry++->first);
-    } else {
-      entry = forgotten.erase(entry);
-    }
   }
   for (const VolumeId id : is_full ? gateway_.volume_ids : dirty_ids) {
     if (gateway_.volume_ids.contains(id)) {

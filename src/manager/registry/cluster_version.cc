@@ -38,8 +38,9 @@ void send_cluster_version(const LeaderContext& context, ConnectionId id) {
 }
 
 bool may_serve_daemon(const LeaderContext& context, ConnectionId id) {
-  return context.state.get_cluster_version() >= kRelease02Version &&
-         is_compatible_release(*context.server.find_software(id));
+  const FormatVersion version = context.state.get_cluster_version();
+  return version >= kMinServingVersion ||
+         (version >= kRelease02Version && is_compatible_release(*context.server.find_software(id)));
 }
 
 Result<> require_cluster_version(const LeaderContext& context, FormatVersion version,

@@ -13,7 +13,8 @@ void raise_cluster_version(const LeaderContext& context, FormatVersion version,
 // Tells a node or gateway the cluster version. Call it after the check of its cluster_id.
 void send_cluster_version(const LeaderContext& context, ConnectionId id);
 
-// False below kRelease02Version, and for a daemon that is older than the previous release.
+// False below kRelease02Version, and for an older daemon than this release can work with, unless
+// the cluster version excludes it anyway. check_peer_version() then gives it the reason.
 bool may_serve_daemon(const LeaderContext& context, ConnectionId id);
 
 // Fails with kFailedPrecondition while the cluster version is below `version`. `feature` is the

@@ -3,11 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "control/alarms.h"
 #include "control/control_frame.h"
 #include "control/volume_availability.h"
 #include "manager/state/attachment_state.h"
-#include "manager/state/client_copy.h"
 #include "manager/state/export_names.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_reports.h"
@@ -16,23 +14,20 @@ namespace steadydisk {
 namespace {
 
 constexpr Duration kUpdateDelay = 2ms;
-// Bounds the catalog writes for a gateway whose clients change all the time.
-constexpr Duration kClientSaveDelay = 250ms;
 
 // A machine that runs the starting process also closes the connections of a process that has ended.
 // A restart has the same socket path, and may use a proxy that keeps the old connection.
 bool is_paused_on_same_machine(const GatewayState& holder, const proto::RegisterGateway& request) {
-  return holder.presence.connection_id != 0 && holder.heartbeat.has_clients() &&
+  return holder.presence.connection_id != 0 && !holder.heartbeat.is_starting() &&
          holder.presence.session_id != request.session_id() && request.is_starting() &&
-         !request.boot_id().empty() && holder.clients.boot_id() == request.boot_id() &&
-         holder.clients.socket_path() != request.socket_path();
+         !request.boot_id().empty() && holder.boot_id == request.boot_id() &&
+         holder.socket_path != request.socket_path();
 }
 
 void record_found_handovers(ClusterState& state, const GatewayState& gateway) {
   for (const proto::VolumeGrant& found : gateway.heartbeat.found_handovers()) {
     VolumeState* volume = state.find_volume(found.volume_id());
-    if (volume != nullptr && volume->record.gateway() == gateway.name &&
-        state.get_cluster_version() >= kExportTokenVersion) {
+    if (volume != nullptr && volume->record.gateway() == gateway.name) {
       if (const Result<VolumeEdit> edit =
               step_attachment(volume->record, attachment_event::RecordHandover{found.grant()})) {
         state.apply_edit(*volume, *edit);
@@ -44,10 +39,7 @@ void record_found_handovers(ClusterState& state, const GatewayState& gateway) {
 }  // namespace
 
 GatewayRegistry::GatewayRegistry(const LeaderContext& context, NodeRegistry& nodes)
-    : context_(context),
-      nodes_(nodes),
-      update_timer_(context.runtime.loop),
-      save_timer_(context.runtime.loop) {}
+    : context_(context), nodes_(nodes), update_timer_(context.runtime.loop) {}
 
 GatewayState* GatewayRegistry::find_gateway(ConnectionId id) {
   const auto found = sessions_.find(id);
@@ -102,8 +94,6 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
   context_.server.close_connection(gateway.presence.connection_id);
   handle_close(gateway.presence.connection_id);
   if (gateway.presence.session_id != request.session_id()) {
-    // The previous process may have applied them, and then have had newer clients.
-    gateway.forgotten_client_names.clear();
     const bool was_short_run =
         gateway.presence.session_id != 0 &&
         gateway.presence.last_message_time - gateway.start_time < kMinStableRunTime;
@@ -112,7 +102,6 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
   }
   if (const uint64_t epoch = state.get_writer().get_order_epoch();
       std::exchange(gateway.order_epoch, epoch) != epoch) {
-    gateway.clients.set_is_outdated(true);  // An earlier release has led since the last report.
     state.save_gateway(gateway);
   }
   sessions_.try_emplace(id, context_, gateway);
@@ -126,7 +115,7 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
 
   proto::FromManager message;
   message.mutable_gateway_registered()->set_cluster_id(state.get_cluster_id());
-  fill_previous_clients(state, gateway, request, *message.mutable_gateway_registered());
+  record_gateway_socket(state, gateway, request);
   context_.send_when_durable(id, std::move(message));
   nodes_.send_directory(id);
   send_update(id);
@@ -143,20 +132,14 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
     gateway->presence.record_duplicate_report(heartbeat.duplicate_location());
     proto::GatewayStatistics statistics = std::move(*gateway->heartbeat.mutable_statistics());
     gateway->heartbeat = heartbeat;
-    upgrade_alarms(gateway->heartbeat);
     if (!heartbeat.has_statistics()) {
       *gateway->heartbeat.mutable_statistics() = std::move(statistics);
     }
     sessions_.at(id).keys.send_missing_keys(id, *gateway);
-    record_clients(sessions_.at(id), *gateway);
     if (heartbeat.applied_revision() > 0 && !heartbeat.is_starting() &&
         !std::exchange(sessions_.at(id).has_applied_limits, true)) {
       record_applied_limits(*gateway);
     }
-    absl::erase_if(gateway->forgotten_client_names, [&](const auto& entry) {
-      *entry.second.is_applied = entry.second.revision <= heartbeat.applied_revision();
-      return *entry.second.is_applied;
-    });
     if (gateway->is_removed) {
       context_.state.add_gateway(gateway->name);
     }
@@ -174,47 +157,6 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
   }
 }
 
-void GatewayRegistry::record_clients(Session& session, GatewayState& gateway) {
-  proto::GatewayHeartbeat& heartbeat = gateway.heartbeat;
-  if (heartbeat.has_clients()) {
-    gateway.is_record_outdated |= heartbeat.clients().sequence() != gateway.clients.sequence();
-    gateway.clients.Swap(heartbeat.mutable_clients());
-    session.has_reported_clients = true;
-    session.is_client_waiting |= heartbeat.is_client_waiting();
-  }
-  // The empty field tells that this process records clients, unlike one that was rolled back.
-  if (session.has_reported_clients) {
-    heartbeat.mutable_clients()->Clear();
-  } else if (!heartbeat.is_starting() && !gateway.clients.is_outdated() &&
-             gateway.clients.sequence() != 0) {
-    gateway.clients.set_is_outdated(true);
-    gateway.is_record_outdated = true;
-  }
-  const auto is_reported = [&](const auto& entry) {
-    return !heartbeat.is_starting() && entry.second.revision <= heartbeat.applied_revision();
-  };
-  gateway.is_record_outdated |= absl::erase_if(gateway.unreported_clients, is_reported) > 0;
-  if ((gateway.is_record_outdated || session.is_client_waiting) && !save_timer_.is_pending()) {
-    save_timer_.start(kClientSaveDelay, [this] { save_all_clients(); });
-  }
-}
-
-void GatewayRegistry::save_all_clients() {
-  for (const auto& [name, unused] : context_.state.get_gateways()) {
-    GatewayState& gateway = *context_.state.find_gateway(name);
-    save_clients(gateway);
-    const ConnectionId id = gateway.presence.connection_id;
-    if (id != 0 && !gateway.is_removed &&
-        std::exchange(sessions_.at(id).is_client_waiting, false)) {
-      proto::GatewayRecord record;
-      fill_stored_clients(gateway, record);  // A truncated copy has the lowest sequence.
-      proto::FromManager message;
-      message.set_saved_client_sequence(record.clients().sequence());
-      context_.send_when_durable(id, std::move(message));
-    }
-  }
-}
-
 // The first revision has every limit that was set in the gateway's absence.
 void GatewayRegistry::record_applied_limits(const GatewayState& gateway) {
   context_.state.record_current_gateway(gateway.name);
@@ -224,12 +166,6 @@ void GatewayRegistry::record_applied_limits(const GatewayState& gateway) {
       volume.record.clear_are_limits_newest();
       context_.state.save_volume(volume);
     }
-  }
-}
-
-void GatewayRegistry::save_clients(GatewayState& gateway) {
-  if (!gateway.is_removed && std::exchange(gateway.is_record_outdated, false)) {
-    context_.state.save_gateway(gateway);
   }
 }
 
@@ -273,7 +209,6 @@ void GatewayRegistry::handle_release_reply(ConnectionId id, const proto::Release
 void GatewayRegistry::handle_close(ConnectionId id) {
   if (GatewayState* gateway = find_gateway(id)) {
     gateway->presence.connection_id = 0;
-    save_clients(*gateway);
     sessions_.erase(id);
   }
 }
@@ -285,9 +220,6 @@ void GatewayRegistry::schedule_updates() {
   update_timer_.start(kUpdateDelay, [this] {
     for (const std::string& name : context_.state.take_dirty_gateways()) {
       GatewayState& gateway = *context_.state.find_gateway(name);
-      if (!gateway.unreported_clients.empty()) {
-        save_clients(gateway);
-      }
       const ConnectionId id = gateway.presence.connection_id;
       if (id != 0 && !sessions_.at(id).is_update_scheduled) {
         send_update(id);

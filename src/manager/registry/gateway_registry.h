@@ -32,8 +32,6 @@ class GatewayRegistry {
     AssignmentStream assignments;
     KeySender keys;
     bool is_update_scheduled = false;
-    bool has_reported_clients = false;
-    bool is_client_waiting = false;  // For the next save of the clients.
     bool has_applied_limits = false;
     Timer timer;
     Lifetime lifetime;
@@ -41,17 +39,13 @@ class GatewayRegistry {
 
   GatewayState* find_gateway(ConnectionId id);
   void send_update(ConnectionId id);
-  void record_clients(Session& session, GatewayState& gateway);
   void record_applied_limits(const GatewayState& gateway);
-  void save_all_clients();
-  void save_clients(GatewayState& gateway);
   void record_attachment_progress(GatewayState& gateway);
 
   const LeaderContext& context_;
   NodeRegistry& nodes_;
   absl::node_hash_map<ConnectionId, Session> sessions_;
   Timer update_timer_;
-  Timer save_timer_;
 };
 
 }  // namespace steadydisk

@@ -14,8 +14,6 @@ namespace {
 constexpr Duration kResendInterval = 500ms;
 // A gateway repeats one LinkReport for 500 ms.
 constexpr Duration kMaxReportAge = 600ms;
-// From the hang of an idle device until its node reports that, for reads or for writes.
-constexpr Duration kMaxHangDetectionDelay = 4s;
 constexpr uint64_t kMinToken = uint64_t{1} << 62;
 
 // A clone reads through the groups of its origin.
@@ -37,27 +35,18 @@ std::vector<const GatewayState*> list_running_gateways(const LeaderContext& cont
   return gateways;
 }
 
-bool is_device_confirmed_by_report(const NodeState& node, Instant start_time) {
-  return node.presence.last_message_time >= start_time + kMaxHangDetectionDelay + kMaxReportAge &&
-         !node.statistics.is_device_unreadable() && node.write_stall < kUnavailabilityDelay;
-}
-
 }  // namespace
 
 bool LinkChecker::confirm_link(const GroupEntry& group, NodeId source_id, NodeId target_id,
                                Instant start_time) {
   const NodeState& source = context_.state.get_node(source_id);
-  if (!supports_probes()) {
-    return is_confirmed_by_report(source.presence, source.presence.last_message_time, target_id,
-                                  start_time);
-  }
   return source.has_full_report &&
          confirm_by_probe(group, source.presence.connection_id, target_id, start_time);
 }
 
 bool LinkChecker::confirm_gateway_link(const GroupEntry& group, const GatewayState& gateway,
                                        NodeId target_id, Instant start_time) {
-  if (supports_probes() && gateway.is_up()) {
+  if (gateway.is_up()) {
     return confirm_by_probe(group, gateway.presence.connection_id, target_id, start_time);
   }
   return (gateway.is_up() || gateway.is_down) &&
@@ -80,9 +69,7 @@ std::optional<std::string> LinkChecker::find_unconfirmed_link(
   const auto check_pair = [&](NodeId first_id, NodeId second_id) {
     std::optional<std::string> cause;
     for (const auto& [peer_id, id] : {std::pair(first_id, second_id), {second_id, first_id}}) {
-      if (!confirm_link(group, peer_id, id, start_time) ||
-          !(supports_probes() ||
-            is_device_confirmed_by_report(context_.state.get_node(peer_id), start_time))) {
+      if (!confirm_link(group, peer_id, id, start_time)) {
         cause = fmt::format("node {} cannot reach {}, or cannot write to its device",
                             get_name(peer_id), get_name(id));
       }
@@ -149,8 +136,7 @@ Duration LinkChecker::get_report_delay() const {
 
 // A gateway that has just lost the manager must time out before its relayed reports count.
 Duration LinkChecker::get_timeout() const {
-  const Duration device_delay = supports_probes() ? 0s : kMaxHangDetectionDelay + kMaxReportAge;
-  return std::max(get_report_delay(), device_delay) + context_.options.gateway_timeout;
+  return get_report_delay() + context_.options.gateway_timeout;
 }
 
 void LinkChecker::send_requests() {

@@ -58,7 +58,6 @@ class LinkChecker {
   bool is_confirmed_by_report(const ProcessPresence& source, Instant report_time, NodeId target_id,
                               Instant start_time) const;
   Duration get_report_delay() const;
-  bool supports_probes() const { return context_.state.get_cluster_version() > kRelease02Version; }
   void request_probe(ConnectionId source_id, NodeId target_id, Check& check);
   void send_requests();
 

@@ -113,20 +113,6 @@ NodeFault find_node_fault(const LeaderContext& context, const NodeState& node) {
 
 }  // namespace
 
-// A node up to release 0.3.0 probes no writes, but an operation that waits while its journal does
-// not advance shows the same.
-void record_write_stall(const LeaderContext& context, NodeState& node,
-                        const proto::NodeHeartbeat& heartbeat) {
-  const uint64_t sequence = heartbeat.mark().journal_sequence();
-  if (std::exchange(node.journal_sequence, sequence) != sequence) {
-    node.journal_progress_time = context.get_time();
-  }
-  node.write_stall =
-      heartbeat.has_write_stall_seconds()
-          ? Duration(1s * heartbeat.write_stall_seconds())
-          : std::min(get_device_delay(node), context.get_time() - node.journal_progress_time);
-}
-
 void update_node_fault(const LeaderContext& context, NodeState& node) {
   const NodeFault previous_fault = std::exchange(node.fault, find_node_fault(context, node));
   if (node.record.is_unreachable() != (node.fault == NodeFault::kUnreachable)) {

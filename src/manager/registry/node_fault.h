@@ -8,10 +8,6 @@
 // Finds the nodes that send heartbeats but cannot serve. See journal/copy-health.md.
 namespace steadydisk {
 
-// Call for each heartbeat. Sets NodeState::write_stall.
-void record_write_stall(const LeaderContext& context, NodeState& node,
-                        const proto::NodeHeartbeat& heartbeat);
-
 // Call for each heartbeat of `node`. It is the only writer of NodeState::fault, and has the node's
 // groups reconciled when that changes.
 void update_node_fault(const LeaderContext& context, NodeState& node);

@@ -492,7 +492,7 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
   node->failure = heartbeat.failure();
   node->presence.record_duplicate_report(heartbeat.duplicate_location());
   node->statistics = heartbeat.statistics();
-  record_write_stall(context_, *node, heartbeat);
+  node->write_stall = 1s * heartbeat.write_stall_seconds();
   if (heartbeat.has_links()) {
     node->presence.links = heartbeat.links();
   }

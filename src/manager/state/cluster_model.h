@@ -80,8 +80,6 @@ struct NodeState {
   absl::InlinedVector<NodeId, 6> observer_ids;  // The nodes that are assigned to probe it.
   absl::InlinedVector<NodeId, 6> observed_ids;  // The nodes that list it in `observer_ids`.
   Duration write_stall{};                       // For how long its device has completed no write.
-  uint64_t journal_sequence = 0;                // In its last heartbeat.
-  Instant journal_progress_time;                // When that last changed.
   // It is down, the manager hears no node that probes it, and it answers a gateway.
   bool is_reached_only_by_gateway = false;
   bool has_undeleted_members = false;  // The catalog has dropped them during its fault.
@@ -155,20 +153,6 @@ struct ChangedGroups {
   IntervalSet origin_indexes;
 };
 
-// An attachment that has ended, until the gateway has applied `revision` and reported its clients.
-struct UnreportedClient {
-  proto::ExportClient client;
-  uint64_t revision = 0;
-};
-
-struct ForgottenClients {
-  uint64_t revision = 0;
-  VolumeId volume_id = 0;
-  // The volume's exports on the gateway since the request, as {snapshot epoch, grant}.
-  absl::btree_set<std::pair<uint64_t, uint64_t>> exports;
-  std::shared_ptr<bool> is_applied = std::make_shared<bool>(false);  // Shared with the requests.
-};
-
 struct GatewayState {
   std::string name;
   ProcessPresence presence;
@@ -188,16 +172,15 @@ struct GatewayState {
   uint64_t last_release_request_id = 0;
   // The update that announced each renewal which is still pending.
   absl::btree_map<VolumeId, uint64_t> renewal_revisions;
-  proto::ExportClients clients;  // The last that it has reported.
-  absl::btree_map<VolumeId, UnreportedClient> unreported_clients;
-  bool is_record_outdated = false;  // The catalog lacks a change of these two.
-  // AssignmentUpdate::forgotten_client_names, each until the gateway has applied this revision.
-  absl::btree_map<std::string, ForgottenClients> forgotten_client_names;
+  // GatewayRecord.clients with its unreported_clients. Empty from kMinServingVersion on.
+  proto::ExportClients ledger;
   bool is_removed = false;             // It is listed again once it registers.
   uint64_t unknown_volume_digest = 0;  // See GatewayRecord.
   uint64_t order_epoch = 0;            // Likewise.
   uint64_t fence_id = 0;               // Likewise.
   uint64_t first_session_id = 0;       // Likewise.
+  std::string boot_id;                 // Likewise.
+  std::string socket_path;             // Likewise.
   // Shared with each fence that has yet to end some of its exports. It gets no new one meanwhile.
   std::weak_ptr<void> running_fence;
   std::string vhost_user_directory;

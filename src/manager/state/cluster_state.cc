@@ -10,7 +10,6 @@
 #include "group/layout.h"
 #include "group/replica_cost.h"
 #include "manager/state/assignment_size.h"
-#include "manager/state/client_copy.h"
 #include "manager/state/export_names.h"
 #include "manager/state/group_racks.h"
 #include "manager/volume/stored_migration.h"
@@ -45,7 +44,11 @@ proto::GatewayRecord make_gateway_record(const GatewayState& gateway) {
   record.set_order_epoch(gateway.order_epoch);
   record.set_fence_id(gateway.fence_id);
   record.set_first_session_id(gateway.first_session_id);
-  fill_stored_clients(gateway, record);
+  record.set_boot_id(gateway.boot_id);
+  record.set_socket_path(gateway.socket_path);
+  if (!gateway.ledger.clients().empty()) {
+    *record.mutable_clients() = gateway.ledger;
+  }
   if (gateway.export_marks.sequence() != 0) {
     *record.mutable_export_marks() = gateway.export_marks;
     record.set_is_removed(gateway.is_removed);
@@ -334,9 +337,6 @@ void ClusterState::apply_edit(VolumeState& volume, const VolumeEdit& edit) {
   }
   if (edit.changes_assignments) {
     publish_volume(volume);
-  }
-  for (const std::string& name : edit.revoked_gateway_names) {
-    record_unreported_clients(*this, name, volume);
   }
 }
 

@@ -63,10 +63,14 @@ Result<> ClusterState::load_processes(CatalogContents& contents) {
   }
   for (const proto::GatewayRecord& record : contents.gateways) {
     gateways_[record.name()].name = record.name();
-    gateways_[record.name()].clients = record.clients();
-    for (const proto::ExportClient& client : record.unreported_clients()) {
-      gateways_[record.name()].unreported_clients[client.volume_id()] = {client, /*revision=*/1};
-    }
+    gateways_[record.name()].ledger = record.clients();
+    gateways_[record.name()].ledger.mutable_clients()->MergeFrom(record.unreported_clients());
+    // Releases up to 0.4.0 keep these two in the ledger.
+    const bool is_old_record = record.boot_id().empty();
+    gateways_[record.name()].boot_id =
+        is_old_record ? record.clients().boot_id() : record.boot_id();
+    gateways_[record.name()].socket_path =
+        is_old_record ? record.clients().socket_path() : record.socket_path();
     gateways_[record.name()].unknown_volume_digest = record.unknown_volume_digest();
     gateways_[record.name()].order_epoch = record.order_epoch();
     gateways_[record.name()].fence_id = record.fence_id();

@@ -6,6 +6,7 @@
 
 #include "base/export_name.h"
 #include "base/vhost_user_path.h"
+#include "control/ledger_migration.h"
 #include "manager/volume/attachment.h"
 
 namespace steadydisk {
@@ -61,6 +62,21 @@ void record_published_sequence(ClusterState& state, GatewayState& gateway) {
     marks.set_published_sequence(marks.sequence());
     state.publish_export_marks(gateway);
   }
+}
+
+void inherit_export_marks(ClusterState& state, GatewayState& gateway,
+                          const GatewayState& predecessor) {
+  proto::ExportMarks inherited = predecessor.export_marks;
+  for (const NamedExport& target : list_gateway_exports(state, predecessor)) {
+    add_export_mark(inherited, {&target, 1});
+  }
+  for (const proto::ExportMark& mark : inherited.marks()) {
+    (*gateway.export_marks.add_marks() = mark).clear_id();
+  }
+  if (inherited.is_incomplete() || !has_registered_with_leader(predecessor)) {
+    mark_all_new_names(state, gateway);
+  }
+  commit_export_marks(state, gateway);
 }
 
 }  // namespace
@@ -179,6 +195,10 @@ void mark_names_of_upgraded_gateways(ClusterState& state) {
       }
       commit_export_marks(state, gateway);
     }
+    if (state.get_cluster_version() >= kMinServingVersion && !gateway.ledger.clients().empty()) {
+      add_ledger_marks(std::exchange(gateway.ledger, {}).clients(), gateway.export_marks);
+      commit_export_marks(state, gateway);
+    }
   }
 }
 
@@ -216,22 +236,27 @@ void apply_mark_report(ClusterState& state, GatewayState& gateway) {
   }
 }
 
-void inherit_export_marks(ClusterState& state, GatewayState& gateway,
-                          const GatewayState& predecessor) {
-  if (!has_export_tokens(state)) {
+void record_gateway_socket(ClusterState& state, GatewayState& gateway,
+                           const proto::RegisterGateway& request) {
+  if (gateway.boot_id != request.boot_id() || gateway.socket_path != request.socket_path()) {
+    gateway.boot_id = request.boot_id();
+    gateway.socket_path = request.socket_path();
+    state.save_gateway(gateway);
+  }
+  if (!has_export_tokens(state) || gateway.boot_id.empty()) {
     return;
   }
-  proto::ExportMarks inherited = predecessor.export_marks;
-  for (const NamedExport& target : list_gateway_exports(state, predecessor)) {
-    add_export_mark(inherited, {&target, 1});
+  for (const auto& [name, other] : state.get_gateways()) {
+    if (&other == &gateway || other.is_up() || other.boot_id != gateway.boot_id ||
+        other.socket_path != gateway.socket_path) {
+      continue;
+    }
+    GatewayState& predecessor = *state.find_gateway(name);
+    inherit_export_marks(state, gateway, predecessor);
+    predecessor.boot_id.clear();
+    predecessor.socket_path.clear();
+    predecessor.is_removed ? state.remove_gateway(predecessor) : state.save_gateway(predecessor);
   }
-  for (const proto::ExportMark& mark : inherited.marks()) {
-    (*gateway.export_marks.add_marks() = mark).clear_id();
-  }
-  if (inherited.is_incomplete() || !has_registered_with_leader(predecessor)) {
-    mark_all_new_names(state, gateway);
-  }
-  commit_export_marks(state, gateway);
 }
 
 void commit_export_marks(ClusterState& state, GatewayState& gateway) {

@@ -28,8 +28,8 @@ void mark_ended_snapshot(ClusterState& state, const VolumeState& volume,
                          const proto::SnapshotRecord& previous);
 
 // Exports that have ended below cluster version 4 have no marks, so this marks all names of each
-// gateway from that time. Call after the rise, and when a leader starts, which may have to finish
-// it.
+// gateway from that time, and converts its client ledger. Call after the rise, and when a leader
+// starts, which may have to finish it.
 void mark_names_of_upgraded_gateways(ClusterState& state);
 // Call for a gateway that has just got its record. It marks all names if the gateway may have had
 // another record, which was removed or lost.
@@ -42,9 +42,10 @@ void verify_export_marks(ClusterState& state, GatewayState& gateway,
 
 // Call after each heartbeat. It clears the marks that the gateway reports as clean.
 void apply_mark_report(ClusterState& state, GatewayState& gateway);
-// The clients of `predecessor` reach `gateway`, which has taken over its socket.
-void inherit_export_marks(ClusterState& state, GatewayState& gateway,
-                          const GatewayState& predecessor);
+// Call for each admitted registration. A client knows only a socket, so `gateway` inherits the
+// marks of any stopped gateway of another name that has last listened there.
+void record_gateway_socket(ClusterState& state, GatewayState& gateway,
+                           const proto::RegisterGateway& request);
 // Call after a change of `gateway.export_marks`. It bounds, saves and publishes them.
 void commit_export_marks(ClusterState& state, GatewayState& gateway);
 

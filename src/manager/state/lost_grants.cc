@@ -35,9 +35,8 @@ void set_lost_number_limits(VolumeState& volume) {
 
 bool should_renew_as_precaution(const ClusterState& state, const VolumeState& volume) {
   const GatewayState& owner = state.get_gateways().at(volume.record.gateway());
-  // No such release leads a finalized catalog, and a backup from before the finalization is merged.
-  if (state.get_cluster_version() > kRelease02Version &&
-      state.get_cluster_record().next_id_after_merge() == 0) {
+  // No such release leads a catalog that serves guests, and a backup from before then is merged.
+  if (state.get_cluster_record().next_id_after_merge() == 0) {
     return false;
   }
   return owner.is_up() && owner.heartbeat.typed_alarms().empty() &&

@@ -125,6 +125,14 @@ Result<> AdminService::admit_request(ConnectionId id, proto::AdminRequest& reque
       return result;
     }
   }
+  if (request.has_attach_volumes() || request.has_migrate_volumes() ||
+      request.has_change_import()) {
+    if (Result<> result =
+            require_cluster_version(context_, kMinServingVersion, "a volume's writer");
+        !result) {
+      return result;
+    }
+  }
   // The ledger would store the reply, and so the plaintext key, in etcd.
   if (request.has_unwrap_key() && !request.retry_key().empty()) {
     return make_error(ErrorCode::kInvalidArgument, "unwrap_key does not support a retry_key");
@@ -147,10 +155,6 @@ Result<> AdminService::admit_request(ConnectionId id, proto::AdminRequest& reque
   }
   const PeerIdentity caller =
       peer != nullptr ? identify_caller(*peer, request) : PeerIdentity{PeerRole::kAdmin};
-  // The expectation in a read-only listing of release 0.3.0 can start an import.
-  if (request.has_change_standbys() && caller.role != PeerRole::kAdmin) {
-    request.mutable_change_standbys()->clear_expected_source_snapshot();
-  }
   const std::string tenant = caller.role == PeerRole::kProvisioner ? caller.name : "";
   if (!tenant.empty()) {
     if (std::ranges::count(operations_, tenant, &Operation::tenant) >= kMaxOperationsPerTenant) {

@@ -136,7 +136,7 @@ class AttachTask final : public AdminTask {
         return granted;
       }
       if (forgets_clients_) {
-        confirmation_.forget_clients(state_, gateway_, *volume, export_.name);
+        forget_export_clients(state_, gateway_, export_.name);
       }
       revision_ = gateway_.get_pending_revision();
     }
@@ -146,8 +146,7 @@ class AttachTask final : public AdminTask {
     } else if (volume->record.gateway() == gateway_.name) {
       assigned_export_ = make_attachment_export(state_, volume->record, gateway_.name);
     }
-    const Outcome served = wait_for_gateway(*volume, is_expired);
-    return served && *served ? confirmation_.check_applied() : served;
+    return wait_for_gateway(*volume, is_expired);
   }
 
   void fill_reply(proto::AdminReply& reply) const override {
@@ -184,10 +183,6 @@ class AttachTask final : public AdminTask {
     if (volume.record.gateway().empty()) {
       if (Outcome current = wait_for_later_detaches(is_expired); !current || !*current) {
         return current;
-      }
-      if (Result<> ended = check_former_clients(state_, gateway_, volume);
-          !ended && !forgets_clients_) {
-        return ended;
       }
       if (Outcome ready =
               gate_.check_volume_ready(volume, VolumeAction::kAttach, is_expired, gateway_.name);
@@ -229,7 +224,6 @@ class AttachTask final : public AdminTask {
   Export export_;
   GatewayState& gateway_;
   bool forgets_clients_;
-  ClientConfirmation confirmation_;
   NamedExport assigned_export_;
   std::shared_ptr<const PendingChange> pending_change_;
   uint64_t revision_ = 0;
@@ -437,12 +431,6 @@ Result<AdminTasks> plan_attachment(const AdminContext& context,
               check_attachable(context, *target.find_volume(state), gateway->name);
           !attachable) {
         return tl::unexpected(attachable.error());
-      }
-      if (const VolumeState& volume = *target.find_volume(state);
-          !request.forget_clients() && gateway->is_up() && volume.record.gateway().empty()) {
-        if (Result<> ended = check_former_clients(state, *gateway, volume); !ended) {
-          return tl::unexpected(ended.error());
-        }
       }
     }
     tasks.push_back(std::make_unique<AttachTask>(context, std::move(target), *gateway,

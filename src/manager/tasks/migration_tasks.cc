@@ -262,8 +262,7 @@ class StartMigrationTask final : public MigrationTask {
     if (!is_migrating(volume) && !has_migration_outcome(volume.record, Migration::HANDED_OVER)) {
       return make_outcome_error(volume.record);
     }
-    const Outcome served = wait_for_standby(volume, is_expired);
-    return served && *served ? confirmation_.check_applied() : served;
+    return wait_for_standby(volume, is_expired);
   }
 
   Outcome start_migration(VolumeState& volume, bool is_expired) {
@@ -300,7 +299,7 @@ class StartMigrationTask final : public MigrationTask {
     }
     if (request_.forget_clients()) {
       for (VolumeState* peer : peers) {
-        confirmation_.forget_clients(state_, standby_, *peer, peer->record.name());
+        forget_export_clients(state_, standby_, peer->record.name());
       }
     }
     return Result<>{};
@@ -308,9 +307,6 @@ class StartMigrationTask final : public MigrationTask {
 
   // Waits until no other gateway can hold the standby's grant, and the groups have recorded it.
   Outcome prepare_grant(VolumeState& volume, bool is_expired) {
-    if (Result<> ended = check_migration_clients(state_, volume, request_); !ended) {
-      return ended;
-    }
     const std::vector<VolumeState*> peers = list_attached_peers(state_, volume);
     if (Outcome fenced = poll_volumes(
             peers, [&](VolumeState& peer) { return exclude_lost_standby(peer, is_expired); });
@@ -366,7 +362,6 @@ class StartMigrationTask final : public MigrationTask {
   Request request_;                                      // Without the names.
   std::set<VolumeId> requested_volume_ids_;
   uint64_t standby_revision_ = 0;
-  ClientConfirmation confirmation_;
 };
 
 class FinishMigrationTask final : public MigrationTask {
@@ -559,9 +554,9 @@ bool is_already_unpublished(const proto::VolumeRecord& record, const Request& re
 Result<> check_request(ClusterState& state, VolumeState& volume, const Request& request) {
   switch (request.action()) {
     case Request::START:
-      return find_registered_gateway(state, request.gateway())
-          .and_then([&](const auto* gateway) { return check_start(state, volume, gateway->name); })
-          .and_then([&] { return check_migration_clients(state, volume, request); });
+      return find_registered_gateway(state, request.gateway()).and_then([&](const auto* gateway) {
+        return check_start(state, volume, gateway->name);
+      });
     case Request::FINISH:
       return check_finish(volume);
     case Request::ABORT:

@@ -195,32 +195,12 @@ bool is_revision_current(const ClusterState& state, uint64_t revision) {
          (revision > min_revision && state.was_id_issued(revision - 1));
 }
 
-// An API daemon of release 0.2.1 passes on no expected_revision. It reads the clock when a call
-// arrives, which does not reveal an earlier delay.
-Result<> check_call_without_revision(const ClusterState& state, const Request& request) {
-  if (state.get_cluster_record().format_version() > kRelease02Version) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "this API daemon ignores expected_revision, which cluster_version={} needs; "
-                      "upgrade it",
-                      state.get_cluster_record().format_version());
-  }
-  const bool is_destructive = request.has_delete_volumes() || request.has_delete_snapshots() ||
-                              request.detach_volumes().force();
-  if (request.retry_key().empty() && (request.attach_volumes().forget_clients() ||
-                                      (is_destructive && request.subject_id() == 0))) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the call needs a request_id{}, because it could otherwise be delayed and "
-                      "undo a later one",
-                      is_destructive ? ", or the id of its object or attachment" : "");
-  }
-  return {};
-}
-
 Result<> check_expected_revision(const ClusterState& state, const Request& request,
                                  const Subject& subject) {
   const uint64_t revision = request.issue_clock().next_id();
   if (!request.issue_clock().is_expected_revision()) {
-    return check_call_without_revision(state, request);
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "this API daemon ignores expected_revision; upgrade it");
   }
   if (revision == 0) {
     return make_error(ErrorCode::kInvalidArgument,

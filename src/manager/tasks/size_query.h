@@ -13,12 +13,10 @@ class SizeQuery {
  public:
   SizeQuery(const AdminContext& context, const VolumeState& volume)
       : context_(context), deadline_(context.get_time() + kRefreshTimeout) {
-    const bool supports_requests = context.state.get_cluster_version() > kRelease02Version;
     for (const GroupEntry& group : volume.groups) {
       for (const proto::MemberRecord& voter : group.record.voters()) {
         if (context.state.get_node(voter.node_id()).is_working()) {
-          request_ids_[voter.node_id()] =
-              supports_requests ? context.nodes.request_report(make_member(voter)) : UINT64_MAX;
+          request_ids_[voter.node_id()] = context.nodes.request_report(make_member(voter));
         }
       }
     }

@@ -51,12 +51,7 @@ bool has_snapshot_client(const GatewayState& gateway, const proto::SnapshotRecor
   const auto is_open = [&](const proto::OpenSnapshot& open) {
     return open.volume_id() == snapshot.volume_id() && open.epoch() == snapshot.epoch();
   };
-  const auto is_client = [&](const proto::ExportClient& client) {
-    return client.volume_id() == snapshot.volume_id() &&
-           client.snapshot_epoch() == snapshot.epoch();
-  };
-  return std::ranges::any_of(gateway.heartbeat.open_snapshots(), is_open) ||
-         (!gateway.is_up() && std::ranges::any_of(gateway.clients.clients(), is_client));
+  return std::ranges::any_of(gateway.heartbeat.open_snapshots(), is_open);
 }
 
 bool may_have_unreported_client(const GatewayState& gateway,

@@ -194,10 +194,6 @@ void StandbyDriver::finish_update(StandbyEntry& entry, const proto::JobResult& r
     return result.has_advanced_standby() ? record_cut(entry, result.advanced_standby())
                                          : Result<>();
   });
-  if (status && !result.has_standby_report() &&
-      (is_at_demotion(entry.record) || request_number != 0)) {
-    status = make_error(ErrorCode::kUnsupportedVersion, "{}", kOutdatedWorkerMessage);
-  }
   // The standby reports no recovery point that a promotion would refuse.
   status = status.and_then([&] { return check_no_conflict(entry.record); });
   entry.has_poll_succeeded = status.has_value();

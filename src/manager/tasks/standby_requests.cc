@@ -365,17 +365,8 @@ void set_source_cluster(JobContext& jobs, StandbyEntry& entry, const std::string
   jobs.standbys.save_standby(entry);
 }
 
-// A demoted standby imports some snapshots only on request. `promote --at` of release 0.3.0
-// sends just its expectation.
-const std::string& get_snapshot_to_import(const Change& change, const proto::Standby& standby) {
-  return change.requested_snapshot().empty() && is_at_demotion(standby) &&
-                 !has_cut_name(standby, change.expected_source_snapshot())
-             ? change.expected_source_snapshot()
-             : change.requested_snapshot();
-}
-
 Result<> request_snapshot(const AdminContext& context, const Change& change, StandbyEntry& entry) {
-  const std::string& snapshot = get_snapshot_to_import(change, entry.record);
+  const std::string& snapshot = change.requested_snapshot();
   if (snapshot.empty()) {
     if (change.requester_id() != 0 && is_at_demotion(entry.record)) {
       entry.conflict_check = ConflictCheck::kRequested;
@@ -407,18 +398,6 @@ Result<> request_snapshot(const AdminContext& context, const Change& change, Sta
                       entry.record.name(), entry.record.source_snapshot(), snapshot);
   }
   return {};
-}
-
-proto::Standby describe_for_reply(const StandbyTable& table, const Change& change,
-                                  const StandbyEntry& entry) {
-  proto::Standby standby = table.make_listing(entry);
-  // `promote --at` of release 0.3.0 waits for this field, also when it calls a demotion off.
-  if (change.action() == Change::LIST && is_at_demotion(standby) &&
-      standby.state() != proto::Standby::DEMOTING &&
-      change.expected_source_snapshot() == standby.members(0).snapshot()) {
-    standby.set_source_snapshot(change.expected_source_snapshot());
-  }
-  return standby;
 }
 
 Result<> apply_change(const AdminContext& context, const Change& change) {
@@ -473,7 +452,7 @@ Result<> change_standbys(const AdminContext& context, const proto::AdminRequest&
               return requested;
             }
           }
-          *reply.add_standbys() = describe_for_reply(context.jobs->standbys, change, *entry);
+          *reply.add_standbys() = context.jobs->standbys.make_listing(*entry);
         }
         return {};
       });

@@ -95,13 +95,19 @@ void add_recovery_blockers(const ClusterState& state, proto::UpgradeStatus& stat
   }
 }
 
+// No member runs below kRelease02Version, and the checks for the next version need them. A cluster
+// can still return to the previous release at kMinServingVersion, so that is a step of its own.
+FormatVersion select_target_version(const AdminContext& context, uint32_t cluster_version) {
+  return cluster_version < kRelease02Version    ? kRelease02Version
+         : cluster_version < kMinServingVersion ? kMinServingVersion
+                                                : context.runtime.versions.get_supported_version();
+}
+
 proto::UpgradeStatus assess_upgrade(const AdminContext& context) {
   proto::UpgradeStatus status;
   status.set_cluster_version(context.state.get_cluster_record().format_version());
-  // No member runs below kRelease02Version, and the checks for the next version need them.
-  const bool is_serving = status.cluster_version() >= kRelease02Version;
-  status.set_target_version(is_serving ? context.runtime.versions.get_supported_version()
-                                       : kRelease02Version);
+  const bool are_members_running = status.cluster_version() >= kRelease02Version;
+  status.set_target_version(select_target_version(context, status.cluster_version()));
   if (status.cluster_version() == status.target_version()) {
     return status;
   }
@@ -117,9 +123,9 @@ proto::UpgradeStatus assess_upgrade(const AdminContext& context) {
   }
   if (const size_t count = context.server.count_incompatible_peers(); count > 0) {
     status.add_blockers(
-        fmt::format("{} daemons run a release before 0.2.1, and the manager ignores them", count));
+        fmt::format("{} daemons run a release before 0.4.0, and the manager ignores them", count));
   }
-  if (!is_serving) {
+  if (!are_members_running) {
     return status;
   }
 

@@ -205,10 +205,7 @@ class AttachmentStep {
     return true;
   }
 
-  void revoke_grant(const std::string& gateway_name) {
-    record_.add_former_gateways(gateway_name);
-    edit_.revoked_gateway_names.push_back(gateway_name);
-  }
+  void revoke_grant(const std::string& gateway_name) { record_.add_former_gateways(gateway_name); }
 
   void end_attachment() {
     change_outcome(Migration::PENDING, Migration::CANCELLED);

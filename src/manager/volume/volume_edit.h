@@ -10,9 +10,8 @@ namespace steadydisk {
 // A volume's next record, and the effects that ClusterState::apply_edit() performs with it.
 struct VolumeEdit {
   proto::VolumeRecord record;
-  bool changes_assignments = true;                 // The gateways need an update.
-  bool starts_fence = false;                       // The manager must fence the groups.
-  std::vector<std::string> revoked_gateway_names;  // The gateways that lose their grant.
+  bool changes_assignments = true;  // The gateways need an update.
+  bool starts_fence = false;        // The manager must fence the groups.
 };
 
 }  // namespace steadydisk

@@ -1,2 +1,2 @@
 add_component(sim_cluster DEPENDS steadydisk_admin steadydisk_gateway steadydisk_manager
-              steadydisk_nbd_ledger steadydisk_node steadydisk_sim_history)
+              steadydisk_node steadydisk_sim_history)

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/rare_path.h"
-#include "frontend/nbd/ledger/ledger_service.h"
 #include "sched/paced_scheduler.h"
 #include "simio/read_error_device.h"
 #include "store/test_power_loss.h"
@@ -34,7 +33,7 @@ Host::Host(Environment& environment, std::string name)
   process_.set_max_wake_delay(environment.scenario.max_wake_delay);
   process_.crash();
   if (environment.scenario.has_feature(Feature::kUpgrade)) {
-    install_version(environment.scenario.previous_version);
+    install_version(kRelease04Version);
   }
 }
 
@@ -171,12 +170,7 @@ bool NodeHost::repair_host(const Error& error) {
 }
 
 void GatewayHost::create_daemon() {
-  // A client's process id is also its start time, so those above this value follow every gateway.
-  constexpr uint64_t kStartTime = 150;
   get_process().set_identity({PeerRole::kGateway, get_name()});
-  auto ledger = std::make_unique<LedgerService>(
-      get_runtime(),
-      LedgerOptions{.start_time = kStartTime, .get_start_time = [](uint32_t id) { return id; }});
   Runtime runtime = get_runtime();
   if (const size_t thread_count = get_environment().scenario.gateway_thread_count;
       thread_count > 0) {
@@ -195,12 +189,10 @@ void GatewayHost::create_daemon() {
                            GatewayOptions{.name = get_name(),
                                           .manager_addresses = get_environment().manager_addresses,
                                           .location = get_location(),
-                                          .client_tracker = ledger.get(),
                                           .key_cache = &key_cache_,
                                           .request_threads = request_threads,
                                           .spread_policy = &*spread_policy_},
                            make_fatal_error_handler());
-  client_registry_ = std::move(ledger);
 }
 
 void GatewayHost::destroy_daemon(CrashKind kind) {
@@ -211,7 +203,6 @@ void GatewayHost::destroy_daemon(CrashKind kind) {
     on_crash();
   }
   gateway_.reset();
-  client_registry_.reset();
   network_threads_.reset();
 }
 

@@ -7,7 +7,6 @@
 
 #include "encryption/key_cache.h"
 #include "encryption/provider/key_provider.h"
-#include "frontend/nbd/client_registry.h"
 #include "gateway/gateway.h"
 #include "gateway/group/spread_policy.h"
 #include "io/profiled_network.h"
@@ -146,7 +145,6 @@ class GatewayHost final : public Host {
   // Null unless the daemon is running.
   Gateway* get_gateway() { return gateway_.get(); }
   // Null unless the daemon is running.
-  nbd::ClientRegistry* get_client_registry() { return client_registry_.get(); }
   // `on_crash` runs just before the gateway is destroyed, and must close its handles.
   void add_crash_handler(Callback<> on_crash) { crash_handlers_.push_back(std::move(on_crash)); }
 
@@ -157,7 +155,6 @@ class GatewayHost final : public Host {
 
   SimulatedStateFile state_file_{get_process()};
   MemoryKeyCache key_cache_;
-  std::unique_ptr<nbd::ClientRegistry> client_registry_;
   std::optional<SimulatedNetworkThreads> network_threads_;
   std::optional<SpreadPolicy> spread_policy_;
   std::unique_ptr<Gateway> gateway_;
@@ -173,8 +170,7 @@ class ManagerHost final : public Host {
   SimulatedKeyWrapper& get_key_wrapper() { return get_environment().key_wrapper; }
 
   // For the next start.
-  bool has_key_provider = get_environment().scenario.has_feature(Feature::kEncryption) &&
-                          !get_environment().scenario.has_feature(Feature::kUpgrade);
+  bool has_key_provider = get_environment().scenario.has_feature(Feature::kEncryption);
 
  private:
   void create_daemon() override;

@@ -196,18 +196,11 @@ Scenario draw_scenario(Random& random, const FeatureSet& required_features) {
     return round.damage != Damage::kNone && round.damage < Damage::kHostLoss;
   });
   scenario.scrub_interval = has_damage || scenario.has_feature(Feature::kTailRot) ? 5s : 24h;
-  if (!scenario.has_feature(Feature::kUpgrade) && random.draw_chance(0.5)) {
+  if (random.draw_chance(0.5)) {
     scenario.layout = {kSmallStripeSize};
   }
   scenario.gateway_thread_count = draw_one_of(random, {0, 0, 1, 3});
-  // Release 0.2.1 has no encryption.
-  if (scenario.has_feature(Feature::kUpgrade)) {
-    scenario.features.erase(Feature::kEncryption);
-    if (random.draw_chance(0.5)) {
-      scenario.previous_version = kRelease03Version;
-      scenario.layout = draw_one_of(random, {scenario.layout, {kSmallStripeSize}});
-    }
-  } else if (random.draw_chance(kEncryptionProbability)) {
+  if (random.draw_chance(kEncryptionProbability)) {
     scenario.features.insert(Feature::kEncryption);
   }
   if (random.draw_chance(0.5)) {
@@ -230,9 +223,6 @@ std::string format_scenario(const Scenario& scenario) {
       scenario.resizes_volumes, scenario.regroups_volumes, scenario.layout.stripe_size_bytes);
   text += fmt::format(" gateway_threads={} gateway_loops={}", scenario.gateway_thread_count,
                       scenario.gateway_loop_count);
-  if (scenario.has_feature(Feature::kUpgrade)) {
-    text += fmt::format(" previous_version={}", scenario.previous_version);
-  }
   for (const auto& [name, feature] : list_features_by_name()) {
     text += scenario.has_feature(feature) ? " " + name : "";
   }

@@ -32,12 +32,23 @@ class ClusterFixture : public testing::Test {
   void SetUp() override {
     world.run_for(2s);
     ASSERT_TRUE(execute_request("create_volumes { names: 'v' size_bytes: 4194304 }"));
+    prepare_first_attachment();
     ASSERT_TRUE(execute_request("attach_volumes { names: 'v' gateway: 'gateway0' }"));
     volume = open_export("v");
     ASSERT_TRUE(write_all_chunks(1));
     ASSERT_EQ(wait_until_healthy(), std::nullopt);
   }
   void TearDown() override { EXPECT_EQ(violations_.get_first(), std::nullopt); }
+
+  virtual void prepare_first_attachment() {}
+
+  // Call before SetUp(). The newest manager then leads a catalog of a version without guests.
+  void create_old_catalog(FormatVersion version) {
+    select_cluster_version(version);
+    world.run_for(2s);
+    select_cluster_version(kNewestVersion);
+    world.run_for(10s);
+  }
 
   // Call before SetUp().
   void select_cluster_version(FormatVersion version) {

@@ -10,7 +10,7 @@
 #include <utility>
 #include <vector>
 
-#include "sim/scenarios/registered_volume.h"
+#include "sim/scenarios/client_admission.h"
 #include "sim/scenarios/restore_evidence_fixture.h"
 
 namespace steadydisk::sim {
@@ -54,7 +54,7 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
   };
 
   CommandOverlapTest() : RestoreEvidenceFixture(3) {
-    select_cluster_version(random_.draw_chance(0.5) ? kRelease02Version : kNewestVersion);
+    select_cluster_version(random_.draw_chance(0.5) ? kRelease04Version : kNewestVersion);
   }
 
   void SetUp() override {
@@ -105,9 +105,8 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
     Result<std::unique_ptr<Volume>> handle = get_gateway(0).get_gateway()->open_volume(export_name);
     ASSERT_TRUE(handle) << handle.error().message;
     volume = std::move(*handle);
-    const Result<> registered = register_client(get_gateway(0), volume, {.host = "guest"});
+    const Result<> registered = admit_client(*volume, {.host = "guest"});
     ASSERT_TRUE(registered) << registered.error().message;
-    ASSERT_TRUE(world.run_until([&] { return poll_client_saved(*volume, [] {}); }, 1s));
     EXPECT_TRUE(write_block(0)) << export_name;
     volume.reset();
   }
@@ -222,11 +221,7 @@ class CommandOverlapTest : public RestoreEvidenceFixture,
 
   void start_block_write(Guest& guest) {
     auto handle = guest.gateway->get_gateway()->open_volume(guest.export_name);
-    if (!handle || !register_client(*guest.gateway, *handle, {.host = guest.host})) {
-      return;
-    }
-    // The NBD server answers the handshake only then.
-    if (!world.run_until([&] { return poll_client_saved(**handle, [] {}); }, 1s)) {
+    if (!handle || !admit_client(**handle, {.host = guest.host})) {
       return;
     }
     if (random_.draw_chance(0.2)) {

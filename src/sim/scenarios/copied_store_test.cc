@@ -189,18 +189,20 @@ INSTANTIATE_TEST_SUITE_P(Clusters, RetiredCopiedStoreTest,
 class UnfinalizedCopyTest : public CopiedStoreTest {
  protected:
   void SetUp() override {
-    select_cluster_version(kRelease02Version);
+    create_old_catalog(kRelease02Version);
     CopiedStoreTest::SetUp();
   }
+  void prepare_first_attachment() override {
+    world.run_for(10s);
+    image = first.get_disk().get_image();
+    ASSERT_TRUE(execute_request("finalize_upgrade {}"));
+  }
+
+  SimulatedDisk::Image image;
 };
 
 TEST_F(UnfinalizedCopyTest, StoreThatNamesNoFileNeedsAManagerAfterTheFinalization) {
-  const SimulatedDisk::Image image = first.get_disk().get_image();
-  select_cluster_version(kNewestVersion);
-  world.run_for(10s);
-  ASSERT_TRUE(execute_request("finalize_upgrade {}"));
   world.run_for(5s);
-  ASSERT_EQ(get_status().upgrade().cluster_version(), kNewestVersion);
   manager.crash(CrashKind::kKill);
   first.crash(CrashKind::kKill);
   first.get_disk().restore_image(image);

@@ -176,7 +176,7 @@ TEST_P(UnreportedFailureTest, ForcedRemovalNeedsTheLinkBetweenTheSurvivors) {
 
 INSTANTIATE_TEST_SUITE_P(Clusters, UnreportedFailureTest,
                          testing::Values(LinkFailureCase{4}, LinkFailureCase{20},
-                                         LinkFailureCase{20, kRelease02Version},
+                                         LinkFailureCase{20, kRelease04Version},
                                          LinkFailureCase{4, kNewestVersion, 2s},
                                          LinkFailureCase{20, kNewestVersion, 12s}),
                          [](const auto& parameter) {
@@ -193,7 +193,7 @@ TEST_F(CopyCountTest, StopIsRefusedIfAnotherDeviceHasJustHung) {
 
 class UnfinalizedCopyCountTest : public CopyCountTest {
  protected:
-  UnfinalizedCopyCountTest() { select_cluster_version(kRelease02Version); }
+  UnfinalizedCopyCountTest() { select_cluster_version(kRelease04Version); }
 };
 
 TEST_F(UnfinalizedCopyCountTest, StopIsRefusedIfAnotherDeviceHasJustHung) {

@@ -77,7 +77,7 @@ TEST_P(HungWritesTest, VolumeIsUnavailableIfAllDevicesHang) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, HungWritesTest,
-                         testing::Values(kRelease02Version, kNewestVersion));
+                         testing::Values(kRelease04Version, kNewestVersion));
 
 // The parameter is the number of nodes. Above 17, they do not all ping each other.
 class IdleLinkTest : public CopyEvidenceTest, public testing::WithParamInterface<size_t> {

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "gateway/export/gateway_state.pb.h"
-#include "sim/scenarios/registered_volume.h"
+#include "sim/scenarios/client_admission.h"
 #include "sim/scenarios/restore_fixture.h"
 
 namespace steadydisk::sim {
@@ -39,8 +38,9 @@ class ExportNameTest : public RestoreFixture {
           if (!base_name.empty()) {
             handle->hold_base(base_name);
           }
-          return register_client(get_gateway(gateway_index), handle, {.host = "192.0.2.1"})
-              .map([&] { return std::move(handle); });
+          return admit_client(*handle, {.host = "192.0.2.1"}).map([&] {
+            return std::move(handle);
+          });
         });
   }
   // The connection ends cleanly.
@@ -179,21 +179,17 @@ TEST_F(ExportNameTest, PlainNameIsRefusedUntilItsLastConnectionHasEnded) {
   EXPECT_TRUE(can_connect("v"));
 }
 
-TEST_F(ExportNameTest, ProcessKeepsItsExportInUseAcrossARestartWithoutALedgerRecord) {
+TEST_F(ExportNameTest, ProcessKeepsItsExportInUseAcrossARestart) {
   constexpr const char* kUnforcedDetachRequest = "detach_volumes { names: 'v' }";
-  ASSERT_TRUE(register_client(get_gateway(0), volume, {.process_id = 7}));
+  ASSERT_TRUE(admit_client(*volume, {.process_id = 7}));
   world.run_for(1s);
   kill_gateway();
-  proto::GatewayState state;
-  ASSERT_TRUE(state.ParseFromString(get_gateway(0).get_state_file().get_contents()));
-  EXPECT_EQ(state.clients().clients_size(), 0);
-
   start_gateway();
-  ASSERT_TRUE(register_lost_client(get_gateway(0), "v", {.process_id = 8}));
+  ASSERT_TRUE(admit_lost_client(get_gateway(0), "v", {.process_id = 8}));
   const Result<proto::AdminReply> reply = execute_request(kUnforcedDetachRequest);
   ASSERT_FALSE(reply);
   EXPECT_THAT(reply.error().message, HasSubstr("is in use"));
-  ASSERT_TRUE(register_lost_client(get_gateway(0), "v", {.process_id = 7}));
+  ASSERT_TRUE(admit_lost_client(get_gateway(0), "v", {.process_id = 7}));
   run_request(kUnforcedDetachRequest);
 }
 
@@ -282,7 +278,7 @@ TEST_F(ExportNameTest, ReaderThatNothingHasRecordedIsRefused) {
   run_request(kCreateSnapshotRequest);
   cluster.get_managers().front()->crash(CrashKind::kKill);
   get_gateway(0).get_state_file().get_options().save_error_probability = 1;
-  EXPECT_TRUE(poll_client_saved(*connect_client("v@s").value(), [] {}));
+  lose_connection("v@s");
   kill_gateway();
   cluster.get_managers().front()->start();
   get_gateway(0).get_state_file().set_contents("");
@@ -417,74 +413,6 @@ TEST_F(ExportNameTest, GatewayRevealsARestoreThatLosesTheAttachmentOfASnapshot) 
   replace_snapshot();
   run_request(attach_request);
   EXPECT_FALSE(can_connect("v@s", 1));
-}
-
-class UpgradedExportNameTest : public ExportNameTest {
- protected:
-  UpgradedExportNameTest() { select_cluster_version(kRelease02Version); }
-
-  // The ledger takes the proxy's close for the end of its client.
-  void lose_proxied_connection(const std::string& name, size_t gateway_index = 0) {
-    dynamic_cast<RegisteredVolume&>(*connect_client(name, gateway_index).value())
-        .get_registration()
-        .record_client_end();
-  }
-  void finalize_upgrade(const std::string& arguments = "") {
-    restart_manager();
-    ASSERT_EQ(wait_until_healthy(), std::nullopt);
-    run_request("finalize_upgrade {" + arguments + "}");
-  }
-};
-
-TEST_F(UpgradedExportNameTest, FinalizationMarksEveryNameExceptThoseOfPresentExports) {
-  run_request(kCreateSnapshotRequest);
-  lose_proxied_connection("v@s");
-  run_request("delete_snapshots { snapshot: 's' force: true }");
-  create_and_attach("w", 1);
-  lose_proxied_connection("w", 1);
-  run_request("detach_volumes { names: 'w' force: true }");
-  run_request("delete_volumes { names: 'w' }");
-  finalize_upgrade();
-  run_request(kCreateSnapshotRequest);
-  create_and_attach("w", 1);
-  EXPECT_TRUE(can_connect("v"));
-  EXPECT_FALSE(can_connect("v@s"));
-  EXPECT_FALSE(can_connect("w", 1));
-
-  run_request("forget_clients { all_gateways: true }");
-  restart_manager();
-  EXPECT_TRUE(can_connect("v@s"));
-  EXPECT_TRUE(can_connect("w", 1));
-}
-
-TEST_F(UpgradedExportNameTest, ConfirmationDoesNotCoverAnExportThatSpansTheFinalization) {
-  lose_proxied_connection("v");
-  finalize_upgrade();
-  run_request("forget_clients { all_gateways: true }");
-  attach_again();
-  EXPECT_FALSE(can_connect("v"));
-}
-
-TEST_F(UpgradedExportNameTest, LedgerStillRefusesAFormerClientOfANameThatSpansTheFinalization) {
-  ASSERT_TRUE(register_lost_client(get_gateway(0), "v", {.process_id = 7}));
-  attach_again();
-  finalize_upgrade();
-  kill_gateway();
-  start_gateway();
-  EXPECT_FALSE(register_lost_client(get_gateway(0), "v", {.process_id = 7}));
-  EXPECT_TRUE(register_lost_client(get_gateway(0), "v", {.process_id = 8}));
-}
-
-TEST_F(UpgradedExportNameTest, FinalizationWithAConfirmationMarksOnlyLaterEnds) {
-  lose_proxied_connection("v");
-  finalize_upgrade("forget_clients: true");
-  restart_manager();
-  run_request(kCreateSnapshotRequest);
-  create_and_attach("w", 1);
-  EXPECT_TRUE(can_connect("v@s"));
-  EXPECT_TRUE(can_connect("w", 1));
-  attach_again();
-  EXPECT_FALSE(can_connect("v"));
 }
 
 }  // namespace

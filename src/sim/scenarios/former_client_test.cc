@@ -1,16 +1,13 @@
 #include <gmock/gmock.h>
 
-#include "gateway/export/gateway_state.pb.h"
+#include "sim/scenarios/client_admission.h"
 #include "sim/scenarios/cluster_fixture.h"
-#include "sim/scenarios/registered_volume.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
 
 using testing::HasSubstr;
 
-// GatewayHost takes the first for older than the gateway, and the second for newer.
 constexpr uint32_t kOldProcessId = 100;
 constexpr uint32_t kNewProcessId = 200;
 constexpr uint32_t kUnidentified = 0;
@@ -21,11 +18,10 @@ constexpr const char* kDetachRequest = "detach_volumes { names: 'v' }";
 constexpr const char* kFenceRequest = "fence_gateway { name: 'gateway0' }";
 constexpr const char* kCreateSnapshotRequest = "create_snapshots { snapshot: 's' }";
 
-// Clients that lose their connection to gateway0, and open the same name again, while the client
-// ledger decides. ExportNameTest covers cluster version 4.
+// Clients that lose their connection to gateway0, and open the same plain name again.
 class FormerClientTest : public ClusterFixture {
  protected:
-  FormerClientTest() : ClusterFixture(3) { select_cluster_version(kRelease02Version); }
+  FormerClientTest() : ClusterFixture(3) {}
 
   // Null if the gateway refuses the client.
   std::unique_ptr<Volume> connect_client(uint32_t process_id, const std::string& name = "v",
@@ -34,7 +30,7 @@ class FormerClientTest : public ClusterFixture {
     if (!base_name.empty()) {
       handle->hold_base(base_name);
     }
-    return register_client(get_gateway(0), handle, {process_id}) ? std::move(handle) : nullptr;
+    return admit_client(*handle, {process_id}) ? std::move(handle) : nullptr;
   }
   // Opens the export and closes it in order.
   bool can_connect(uint32_t process_id, const std::string& name = "v") {
@@ -76,10 +72,11 @@ class FormerClientTest : public ClusterFixture {
     ASSERT_EQ(get_failure("migrate_volumes { names: 'v' gateway: '" + gateway_name + "' }"), "");
     ASSERT_EQ(get_failure("migrate_volumes { names: 'v' action: FINISH }"), "");
   }
-  void expect_only_old_process_refused() {
+  void expect_only_token_admitted() {
     ASSERT_EQ(get_failure(kAttachRequest), "");
     EXPECT_FALSE(can_connect(kOldProcessId));
-    EXPECT_TRUE(can_connect(kNewProcessId));
+    EXPECT_TRUE(can_connect(
+        kNewProcessId, execute_request("list_volumes { name: 'v' }")->volumes(0).nbd_export()));
   }
 
   SimulatedStateFile& state_file = get_gateway(0).get_state_file();
@@ -93,12 +90,6 @@ TEST_F(FormerClientTest, ClientContinuesThroughRestartsAndRenewals) {
                                             (process_id == kUnidentified ? 3 : 2) * kExtentSize)));
     volume = connect_client(process_id);
     ASSERT_TRUE(volume && write_chunk(0, 2));
-    migrate_volume("gateway1");
-    volume->record_clean_end();
-    volume.reset();
-    world.run_for(10ms);
-    migrate_volume("gateway0");
-    EXPECT_TRUE(can_connect(process_id));
   }
 }
 
@@ -106,10 +97,10 @@ TEST_F(FormerClientTest, ProcessOfAFencedAttachmentIsRefusedUntilItIsForgotten) 
   kill_gateway_with_client(kOldProcessId);
   ASSERT_TRUE(execute_request(kFenceRequest));
   start_gateway();
-  expect_only_old_process_refused();
-  kill_gateway_with_client(kNewProcessId);
+  expect_only_token_admitted();
+  kill_gateway();
   start_gateway();
-  expect_only_old_process_refused();
+  expect_only_token_admitted();
   ASSERT_TRUE(execute_request(kForgetRequest));
   EXPECT_TRUE(can_connect(kOldProcessId));
 }
@@ -120,36 +111,36 @@ TEST_F(FormerClientTest, ConnectedProcessOfAnEndedAttachmentIsRefusedAfterAResta
   migrate_volume("gateway0");
   kill_gateway();
   start_gateway();
-  expect_only_old_process_refused();
+  expect_only_token_admitted();
 }
 
-TEST_F(FormerClientTest, ManagerKnowsTheClientsAfterTheLossOfTheStateFile) {
+TEST_F(FormerClientTest, ClientIsRefusedAfterTheLossOfTheStateFile) {
   kill_gateway_with_client(kOldProcessId);
   migrate_volume("gateway1");
   restart_manager();
   state_file.set_contents("");
   start_gateway();
   migrate_volume("gateway0");
-  expect_only_old_process_refused();
+  expect_only_token_admitted();
 }
 
-TEST_F(FormerClientTest, ManagerKnowsTheClientsThatAFullFileSystemLacks) {
+TEST_F(FormerClientTest, ClientThatAFullFileSystemLacksIsRefused) {
   state_file.get_options().save_error_probability = 1;
   kill_gateway_with_client(kOldProcessId);
   ASSERT_TRUE(execute_request(kFenceRequest));
   state_file.get_options().save_error_probability = 0;
   start_gateway();
-  expect_only_old_process_refused();
+  expect_only_token_admitted();
 }
 
-TEST_F(FormerClientTest, StateFileKnowsTheClientsOfARemovedGatewayAndADeletedVolume) {
+TEST_F(FormerClientTest, ClientOfARemovedGatewayAndADeletedVolumeIsRefused) {
   kill_gateway_with_client(kOldProcessId);
   ASSERT_TRUE(execute_request("fence_gateway { name: 'gateway0' remove: true }"));
   ASSERT_TRUE(execute_request("delete_volumes { names: 'v' }"));
   ASSERT_TRUE(execute_request("create_volumes { names: 'v' size_bytes: 4194304 }"));
   restart_manager();
   start_gateway();
-  expect_only_old_process_refused();
+  expect_only_token_admitted();
 }
 
 TEST_F(FormerClientTest, UnforcedDetachWaitsForADisconnectedProcess) {
@@ -159,47 +150,6 @@ TEST_F(FormerClientTest, UnforcedDetachWaitsForADisconnectedProcess) {
   EXPECT_THAT(get_failure(kDetachRequest), HasSubstr("is in use"));
   EXPECT_TRUE(can_connect(kOldProcessId));
   EXPECT_EQ(get_failure(kDetachRequest), "");
-}
-
-TEST_F(FormerClientTest, UnidentifiedClientNeedsAConfirmation) {
-  kill_gateway_with_client(kUnidentified);
-  start_gateway();
-  EXPECT_TRUE(can_connect(kUnidentified));  // It does not write, so it may be another client.
-  migrate_volume("gateway1");
-  EXPECT_THAT(get_failure("migrate_volumes { names: 'v' gateway: 'gateway0' }"),
-              HasSubstr("--forget-clients"));
-  ASSERT_TRUE(execute_request(kDetachRequest));
-  EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
-  ASSERT_TRUE(execute_request(kForgetRequest));
-  EXPECT_TRUE(can_connect(kUnidentified));
-}
-
-TEST_F(FormerClientTest, AttachmentOfAnEarlierReleaseIsPresumedToHaveAClient) {
-  kill_gateway();
-  proto::GatewayState state;
-  ASSERT_TRUE(state.ParseFromString(state_file.get_contents()));
-  state.clear_clients();
-  state_file.set_contents(state.SerializeAsString());
-  migrate_volume("gateway1");
-  start_gateway();
-  EXPECT_THAT(get_failure("migrate_volumes { names: 'v' gateway: 'gateway0' }"),
-              HasSubstr("--forget-clients"));
-  ASSERT_TRUE(
-      execute_request("migrate_volumes { names: 'v' gateway: 'gateway0' forget_clients: true }"));
-  EXPECT_TRUE(can_connect(kNewProcessId));
-}
-
-TEST_F(FormerClientTest, ManagerKnowsTheClientsThatARollbackHasDroppedFromTheStateFile) {
-  kill_gateway_with_client(kOldProcessId);
-  ASSERT_TRUE(execute_request(kFenceRequest));
-  start_gateway();
-  kill_gateway();
-  proto::GatewayState state;
-  ASSERT_TRUE(state.ParseFromString(state_file.get_contents()));
-  state.clear_clients();
-  state_file.set_contents(state.SerializeAsString());
-  start_gateway();
-  expect_only_old_process_refused();
 }
 
 TEST_F(FormerClientTest, ReaderNeverContinuesWithAnotherSnapshotOrBase) {
@@ -214,7 +164,6 @@ TEST_F(FormerClientTest, ReaderNeverContinuesWithAnotherSnapshotOrBase) {
   ASSERT_TRUE(execute_request(kCreateSnapshotRequest));
   EXPECT_FALSE(can_connect(kOldProcessId, "v@s"));
   EXPECT_FALSE(connect_client(kNewProcessId, "v", "s"));
-  EXPECT_TRUE(can_connect(kUnidentified, "v@s"));
   ASSERT_TRUE(execute_request(kForgetRequest));
   EXPECT_TRUE(can_connect(kOldProcessId, "v@s"));
 }
@@ -223,10 +172,10 @@ TEST_F(FormerClientTest, SecondConnectionDoesNotRenewAProcessOfAnEndedAttachment
   volume = connect_client(kOldProcessId);
   migrate_volume("gateway1");
   migrate_volume("gateway0");
-  EXPECT_TRUE(can_connect(kOldProcessId));
+  EXPECT_FALSE(can_connect(kOldProcessId));
   kill_gateway();
   start_gateway();
-  expect_only_old_process_refused();
+  expect_only_token_admitted();
 }
 
 TEST_F(FormerClientTest, ReaderDoesNotHideTheLossOfAnUnidentifiedClient) {
@@ -236,7 +185,7 @@ TEST_F(FormerClientTest, ReaderDoesNotHideTheLossOfAnUnidentifiedClient) {
   reader->record_clean_end();
   reader.reset();
   ASSERT_TRUE(execute_request(kDetachRequest));
-  EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
+  expect_only_token_admitted();
 }
 
 TEST_F(FormerClientTest, ClientContinuesIfASourceWithoutItsStateFindsOnlyItsOwnGrants) {
@@ -260,7 +209,7 @@ TEST_F(FormerClientTest, SourceWithoutItsStateFindsTheDestinationsGrant) {
   (void)execute_request("migrate_volumes { names: 'v' action: ABORT force: true }");
   state_file.set_contents("");
   start_gateway();
-  expect_only_old_process_refused();
+  expect_only_token_admitted();
 }
 
 TEST_F(FormerClientTest, SourceGuestDoesNotContinueAfterAForcedAbortOfAWritingDestination) {
@@ -272,7 +221,7 @@ TEST_F(FormerClientTest, SourceGuestDoesNotContinueAfterAForcedAbortOfAWritingDe
   volume.reset();
   (void)execute_request("migrate_volumes { names: 'v' action: ABORT force: true }");
   start_gateway();
-  expect_only_old_process_refused();
+  expect_only_token_admitted();
 }
 
 TEST_F(FormerClientTest, ClientContinuesAfterARestartDuringTwoRenewals) {
@@ -310,7 +259,7 @@ TEST_F(FormerClientTest, SourceThatDiesAfterItsOpeningFenceStillFindsTheHandover
   state_file.get_options().save_error_probability = 0;
   world.get_network().set_partitioned("gateway0", "manager0", false);
   start_gateway();
-  expect_only_old_process_refused();
+  expect_only_token_admitted();
 }
 
 TEST_F(FormerClientTest, AttachmentIdChangesInAMigrationAwayAndBack) {
@@ -333,26 +282,10 @@ TEST_F(FormerClientTest, SecondNodeOfAProcessIsNotTakenForItsReconnection) {
   kill_gateway();
   start_gateway();
   ASSERT_TRUE(execute_request(kDetachRequest));
-  expect_only_old_process_refused();
+  expect_only_token_admitted();
 }
 
-TEST_F(FormerClientTest, LongerHistoryOfAnEarlierProcessErasesNoSavedClient) {
-  state_file.get_options().save_error_probability = 1;
-  for (int count = 0; count < 20; ++count) {
-    ASSERT_TRUE(can_connect(kNewProcessId));
-  }
-  kill_gateway();
-  state_file.get_options().save_error_probability = 0;
-  world.get_network().set_partitioned("gateway0", "manager0", true);
-  start_gateway();
-  kill_gateway_with_client(kOldProcessId);
-  world.get_network().heal_partitions();
-  ASSERT_TRUE(execute_request(kFenceRequest));
-  start_gateway();
-  expect_only_old_process_refused();
-}
-
-TEST_F(FormerClientTest, ClientThatBothCopiesLackIsRefused) {
+TEST_F(FormerClientTest, UnrecordedClientIsRefused) {
   cluster.get_managers().front()->crash(CrashKind::kKill);
   kill_gateway_with_client(kOldProcessId);
   state_file.set_contents("");
@@ -360,12 +293,12 @@ TEST_F(FormerClientTest, ClientThatBothCopiesLackIsRefused) {
   ASSERT_TRUE(execute_request(kFenceRequest));
   restart_manager();
   start_gateway();
-  expect_only_old_process_refused();
+  expect_only_token_admitted();
   ASSERT_TRUE(execute_request(kForgetRequest));
   EXPECT_TRUE(can_connect(kOldProcessId));
 }
 
-TEST_F(FormerClientTest, ClientThatBothCopiesLackKeepsOnlyItsAttachment) {
+TEST_F(FormerClientTest, UnrecordedClientKeepsOnlyItsAttachment) {
   cluster.get_managers().front()->crash(CrashKind::kKill);
   kill_gateway_with_client(kOldProcessId);
   state_file.set_contents("");
@@ -374,7 +307,7 @@ TEST_F(FormerClientTest, ClientThatBothCopiesLackKeepsOnlyItsAttachment) {
   start_gateway();
   EXPECT_TRUE(can_connect(kNewProcessId));
   ASSERT_EQ(get_failure(kDetachRequest), "");
-  expect_only_old_process_refused();
+  expect_only_token_admitted();
 }
 
 TEST_F(FormerClientTest, LostStateFileRefusesNoClientOfAVolumeThatHasReturned) {
@@ -390,15 +323,15 @@ TEST_F(FormerClientTest, LostStateFileRefusesNoClientOfAVolumeThatHasReturned) {
 
 TEST_F(FormerClientTest, WriterOfAnotherHostIsNotTakenForAReconnection) {
   volume = open_export("v");
-  ASSERT_TRUE(register_client(get_gateway(0), volume, {.host = "192.0.2.1"}));
+  ASSERT_TRUE(admit_client(*volume, {.host = "192.0.2.1"}));
   volume = nullptr;
   volume = open_export("v");
-  ASSERT_TRUE(register_client(get_gateway(0), volume, {.host = "192.0.2.2"}));
+  ASSERT_TRUE(admit_client(*volume, {.host = "192.0.2.2"}));
   ASSERT_TRUE(write_chunk(0, 2));
   volume->record_clean_end();
   volume.reset();
   ASSERT_TRUE(execute_request(kDetachRequest));
-  EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
+  expect_only_token_admitted();
 }
 
 TEST_F(FormerClientTest, ClientIsRefusedAfterAnotherWriterOfItsProcess) {
@@ -410,24 +343,7 @@ TEST_F(FormerClientTest, ClientIsRefusedAfterAnotherWriterOfItsProcess) {
   volume.reset();
   ASSERT_TRUE(execute_request(kDetachRequest));
   ASSERT_TRUE(execute_request(kAttachRequest));
-  const bool is_admitted = can_connect(kOldProcessId);
-  run_expected_failure([&] { EXPECT_FALSE(is_admitted); });
-}
-
-TEST_F(FormerClientTest, ConfirmationFailsIfARestartWithdrawsIt) {
-  kill_gateway_with_client(kOldProcessId);
-  ASSERT_TRUE(execute_request(kFenceRequest));
-  start_gateway();
-  expect_only_old_process_refused();
-  world.get_network().set_link_blocked("manager0", "gateway0", true);
-  world.schedule_event(300ms, [this] {
-    get_gateway(0).crash(CrashKind::kKill);
-    world.get_network().set_link_blocked("manager0", "gateway0", false);
-    get_gateway(0).start();
-  });
-  EXPECT_THAT(get_failure(kForgetRequest), HasSubstr("repeat the command"));
-  EXPECT_EQ(get_failure(kForgetRequest), "");
-  EXPECT_TRUE(can_connect(kOldProcessId));
+  EXPECT_FALSE(can_connect(kOldProcessId));
 }
 
 TEST_F(FormerClientTest, DelayedConfirmationCoversNoClientOfALaterFence) {
@@ -439,7 +355,7 @@ TEST_F(FormerClientTest, DelayedConfirmationCoversNoClientOfALaterFence) {
   world.run_for(5s);
   kill_gateway();
   start_gateway();
-  expect_only_old_process_refused();
+  expect_only_token_admitted();
 }
 
 TEST_F(FormerClientTest, DelayedConfirmationCoversNoReaderOfALaterDeletion) {
@@ -461,45 +377,7 @@ TEST_F(FormerClientTest, OpenReaderDoesNotAdmitTheDisconnectedClientOfItsProcess
   start_gateway();
   const std::unique_ptr<Volume> reader = connect_client(kOldProcessId);
   ASSERT_TRUE(execute_request("detach_volumes { names: 'v' force: true }"));
-  expect_only_old_process_refused();
-}
-
-TEST_F(FormerClientTest, TcpClientThatReconnectsReadsAndEndsIsNoUser) {
-  const auto connect_tcp_client = [this] {
-    volume = open_export("v");
-    ASSERT_TRUE(register_client(get_gateway(0), volume, {.host = "192.0.2.1"}));
-  };
-  connect_tcp_client();
-  kill_gateway();
-  start_gateway();
-  for (const bool does_read : {false, true}) {
-    connect_tcp_client();
-    if (does_read) {
-      volume->read(0, kSectorSize, [](const auto& /*result*/) {});
-    }
-    volume->record_clean_end();
-    volume.reset();
-    EXPECT_EQ(execute_request(kDetachRequest).has_value(), does_read);
-  }
-  const std::string failure = get_failure(kAttachRequest);
-  run_expected_failure([&] { EXPECT_EQ(failure, ""); });
-  EXPECT_THAT(failure, HasSubstr("--forget-clients"));
-}
-
-TEST_F(FormerClientTest, RefusedRequestChangesNoOtherVolume) {
-  kill_gateway_with_client(kUnidentified);
-  start_gateway();
-  migrate_volume("gateway1");
-  ASSERT_TRUE(execute_request("create_volumes { names: ['a', 'b'] size_bytes: 4194304 }"));
-  ASSERT_TRUE(execute_request("attach_volumes { names: 'a' gateway: 'gateway1' }"));
-  EXPECT_THAT(get_failure("migrate_volumes { names: ['a', 'v'] gateway: 'gateway0' }"),
-              HasSubstr("--forget-clients"));
-  ASSERT_TRUE(execute_request(kDetachRequest));
-  EXPECT_THAT(get_failure("attach_volumes { names: ['b', 'v'] gateway: 'gateway0' }"),
-              HasSubstr("--forget-clients"));
-  const proto::AdminReply listing = execute_request("list_volumes {}").value();
-  EXPECT_EQ(listing.volumes(0).standby_gateway(), "");
-  EXPECT_EQ(listing.volumes(1).gateway(), "");
+  expect_only_token_admitted();
 }
 
 TEST_F(FormerClientTest, BaseThatWasDeletedDuringAHandshakeEndsNoClientAtARestart) {
@@ -510,72 +388,6 @@ TEST_F(FormerClientTest, BaseThatWasDeletedDuringAHandshakeEndsNoClientAtARestar
   volume = connect_client(kOldProcessId);
   ASSERT_TRUE(volume);
   EXPECT_TRUE(write_chunk(0, 2));
-}
-
-TEST_F(FormerClientTest, NewClientWaitsUntilTheStateFileOrTheCatalogHasIt) {
-  state_file.get_options().save_error_probability = 1;
-  cluster.get_managers().front()->crash(CrashKind::kKill);
-  volume = open_export("v");
-  ASSERT_TRUE(register_client(get_gateway(0), volume, {.host = "192.0.2.1"}));
-  world.run_for(5s);
-  EXPECT_FALSE(poll_client_saved(*volume, [] {}));
-
-  cluster.get_managers().front()->start();
-  bool is_saved = false;
-  std::function<void()> poll_client = [&] { is_saved = poll_client_saved(*volume, poll_client); };
-  poll_client();
-  ASSERT_TRUE(world.run_until([&] { return is_saved; }));
-  volume.reset();
-  get_gateway(0).crash(CrashKind::kKill);
-  restart_manager();
-  ASSERT_TRUE(execute_request(kFenceRequest));
-  start_gateway();
-  EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
-}
-
-TEST_F(FormerClientTest, ManagerConfirmsNoCopyThatTheCatalogTruncates) {
-  state_file.get_options().save_error_probability = 1;
-  std::vector<std::unique_ptr<Volume>> handles;
-  for (size_t index = 0; index < 300; ++index) {
-    handles.push_back(open_export("v"));
-    ASSERT_TRUE(
-        register_client(get_gateway(0), handles.back(), {.host = fmt::format("{:1000}", index)}));
-  }
-  bool is_saved = false;
-  std::function<void()> poll_client = [&] {
-    is_saved = poll_client_saved(*handles.back(), poll_client);
-  };
-  poll_client();
-  world.run_for(2s);
-  EXPECT_FALSE(is_saved);
-  state_file.get_options().save_error_probability = 0;
-  world.run_for(2s);
-  EXPECT_TRUE(is_saved);
-}
-
-TEST_F(FormerClientTest, ClientThatWasNeverAnsweredLeavesNoRecord) {
-  volume = connect_client(kUnidentified);
-  EXPECT_FALSE(poll_client_saved(*volume, [] {}));
-  volume.reset();
-  ASSERT_TRUE(execute_request(kDetachRequest));
-  EXPECT_EQ(get_failure(kAttachRequest), "");
-}
-
-TEST_F(FormerClientTest, ProcessOutsideTheNamespaceIsKnownByItsInode) {
-  volume = open_export("v");
-  ASSERT_TRUE(register_client(get_gateway(0), volume, {.process_inode = 1}));
-  kill_gateway();
-  start_gateway();
-  EXPECT_THAT(get_failure(kDetachRequest), HasSubstr("is in use"));
-  volume = open_export("v");
-  ASSERT_TRUE(register_client(get_gateway(0), volume, {.process_inode = 2}));
-  ASSERT_TRUE(write_chunk(0, 2));
-  volume->record_clean_end();
-  volume.reset();
-  ASSERT_EQ(get_failure(kDetachRequest), "");
-  ASSERT_EQ(get_failure(kAttachRequest), "");
-  EXPECT_FALSE(register_lost_client(get_gateway(0), "v", {.process_inode = 1}));
-  EXPECT_TRUE(register_lost_client(get_gateway(0), "v", {.process_inode = 2}));
 }
 
 TEST_F(FormerClientTest, NewLeaderKnowsTheReaderOfASilentGateway) {

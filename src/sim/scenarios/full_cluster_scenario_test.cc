@@ -116,11 +116,11 @@ TEST_F(RebuildSpaceTest, WritesFailOnceOnlyOriginalCopiesRemain) {
 class UnfinalizedRebuildSpaceTest : public RebuildSpaceTest {
  protected:
   void SetUp() override {
-    install_on_all_hosts(kRelease02Version);
+    install_on_all_hosts(kRelease04Version);
     ASSERT_EQ(wait_until_healthy(), std::nullopt);
     install_on_all_hosts(kNewestVersion);
     RebuildSpaceTest::SetUp();
-    ASSERT_EQ(get_status().upgrade().cluster_version(), kRelease02Version);
+    ASSERT_EQ(get_status().upgrade().cluster_version(), kRelease04Version);
   }
 
   void install_on_all_hosts(FormatVersion version) {

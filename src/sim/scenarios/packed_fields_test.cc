@@ -6,7 +6,6 @@
 #include "catalog/grant_margin.h"
 #include "catalog/revert_intent.h"
 #include "sim/scenarios/restore_evidence_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -15,10 +14,10 @@ namespace {
 class PackedFieldsTest : public RestoreEvidenceFixture {
  protected:
   void SetUp() override {
-    restart_manager(kRelease02Version);
+    restart_manager(kRelease04Version);
     ASSERT_NO_FATAL_FAILURE(RestoreEvidenceFixture::SetUp());
     restart_manager(kNewestVersion);
-    ASSERT_EQ(get_status().upgrade().cluster_version(), kRelease02Version);
+    ASSERT_EQ(get_status().upgrade().cluster_version(), kRelease04Version);
   }
   Host& get_manager() { return *cluster.get_managers().front(); }
   void restart_manager(FormatVersion version) {
@@ -83,23 +82,18 @@ TEST_F(PackedFieldsTest, FenceCoversALostAttachAfterAnyGrant) {
   EXPECT_TRUE(is_lost_attach_fenced());
 }
 
-TEST_F(PackedFieldsTest, FenceCoversALostAttachAfterAnyGrantBeforeTheRise) {
-  ASSERT_NO_FATAL_FAILURE(detach_with_grant(kAmbiguousGrant));
-  take_backup();
-  const bool is_fenced = is_lost_attach_fenced();
-  run_expected_failure([&] { EXPECT_TRUE(is_fenced); });
-}
-
-TEST_F(PackedFieldsTest, FenceCoversALostAttachWithAPackedMark) {
-  detach_volume("v");
-  take_backup();
-  EXPECT_TRUE(is_lost_attach_fenced());
-  EXPECT_FALSE(get_record().has_catalog_mark());
-}
-
 TEST_F(PackedFieldsTest, BackupWithAPackedMarkLearnsOfAnAttachAfterTheRise) {
   detach_volume("v");
+  get_manager().crash(CrashKind::kKill);
+  world.run_for(1s);
+  proto::VolumeRecord record = get_record();
+  proto::CatalogMark mark = get_catalog_mark(record);
+  record.clear_catalog_mark();
+  store_catalog_mark(record, std::move(mark), kRelease02Version);
+  ASSERT_FALSE(record.has_catalog_mark());
+  put_record(record);
   take_backup();
+  restart_manager(kNewestVersion);
   finalize_upgrade();
   EXPECT_TRUE(is_lost_attach_fenced());
   EXPECT_TRUE(get_record().has_catalog_mark());
@@ -143,20 +137,15 @@ TEST_F(PackedFieldsTest, ImportThatSpansTheRiseIsFinishedAfterARestore) {
   EXPECT_TRUE(verify_export("copy", 1));
 }
 
-// The volumes "a" and "b" have changed since their snapshot "s", in which they are empty.
+// The volumes "a" and "b" have the snapshot "s", at a cluster version that serves no guest.
 class PackedRevertTest : public PackedFieldsTest {
  protected:
   void SetUp() override {
-    ASSERT_NO_FATAL_FAILURE(PackedFieldsTest::SetUp());
+    create_old_catalog(kRelease02Version);
     ASSERT_TRUE(execute_request(
         "create_volumes { names: ['a', 'b'] size_bytes: 4194304 consistency_group: 'g' }"));
     ASSERT_TRUE(execute_request("create_snapshots { consistency_group: 'g' snapshot: 's' }"));
-    for (const char* name : {"a", "b"}) {
-      ASSERT_TRUE(attach_volume(name));
-      volume = open_export(name);
-      ASSERT_TRUE(write_all_chunks(2));
-      detach_volume(name);
-    }
+    world.run_for(10s);
     take_backup();
   }
 

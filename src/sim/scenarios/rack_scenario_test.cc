@@ -234,7 +234,7 @@ TEST_F(RelabeledSpareTest, AcknowledgementNeedsTwoRacksAfterARestartWithoutAMana
 
 class UnfinalizedRackTest : public RelabeledSpareTest {
  protected:
-  UnfinalizedRackTest() : RelabeledSpareTest(kRelease02Version) {}
+  UnfinalizedRackTest() : RelabeledSpareTest(kRelease04Version) {}
 };
 
 TEST_F(UnfinalizedRackTest, AcknowledgementNeedsTwoRacksAfterARestartWithoutAManager) {

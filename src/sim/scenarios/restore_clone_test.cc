@@ -1,5 +1,6 @@
 // Clones that a restore has lost, and volumes that it lists again after their deletion.
 
+#include "sim/scenarios/old_backup.h"
 #include "sim/scenarios/restore_evidence_fixture.h"
 #include "simio/expected_failure.h"
 
@@ -27,7 +28,7 @@ class RestoreCloneTest : public RestoreEvidenceFixture {
   // Release 0.2.0 leads only after the backup, and makes a clone usable without a commit in the
   // origin's groups.
   void lose_clone_after_rollback() {
-    take_backup();
+    set_backup(make_version_2_backup(cluster.get_etcd().get_items()));
     crash_nodes(voters);
     world.run_for(10s);
     ASSERT_FALSE(create_clone());
@@ -93,13 +94,7 @@ TEST_F(RestoreCloneTest, NodesThatOnlyAnOlderReleaseHasHeardMayHoldAClone) {
   EXPECT_TRUE(delete_origin());
 }
 
-// Only such a cluster can return to release 0.2.0.
-class UnfinalizedRestoreCloneTest : public RestoreCloneTest {
- protected:
-  UnfinalizedRestoreCloneTest() { select_cluster_version(kRelease02Version); }
-};
-
-TEST_F(UnfinalizedRestoreCloneTest, CloneOfAManagerThatWasRolledBackKeepsItsOrigin) {
+TEST_F(RestoreCloneTest, CloneOfAManagerThatWasRolledBackKeepsItsOrigin) {
   ASSERT_NO_FATAL_FAILURE(lose_clone_after_rollback());
   std::ranges::for_each(voters, &Host::start);
   wait_for_merge();

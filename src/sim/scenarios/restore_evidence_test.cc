@@ -834,7 +834,7 @@ TEST_P(RestoreJointRevertTest, ForcedDetachOfASilentVolumeDoesNotHideItsPrepared
 
 INSTANTIATE_TEST_SUITE_P(AreRevertedNodesDown, RestoreJointRevertTest,
                          testing::Combine(testing::Bool(),
-                                          testing::Values(kRelease02Version, kNewestVersion)));
+                                          testing::Values(kRelease04Version, kNewestVersion)));
 
 // The snapshots have different epochs, as those of an imported cut do.
 class RestoreJointRevertEpochsTest : public RestoreJointRevertTest {};
@@ -848,20 +848,13 @@ TEST_P(RestoreJointRevertEpochsTest, EachVolumeIsRevertedToItsOwnEpoch) {
   ASSERT_NO_FATAL_FAILURE(restore_during_revert(
       "names { volume: 'a' snapshot: 't' } names { volume: 'b' snapshot: 's' }"));
   ASSERT_TRUE(attach_volume("a") && attach_volume("b"));
-  const auto check_contents = [&] {
-    EXPECT_TRUE(verify_export("a", 2));
-    EXPECT_TRUE(verify_export("b", 0));
-  };
-  if (std::get<FormatVersion>(GetParam()) == kNewestVersion) {
-    check_contents();
-  } else {
-    run_expected_failure(check_contents);
-  }
+  EXPECT_TRUE(verify_export("a", 2));
+  EXPECT_TRUE(verify_export("b", 0));
 }
 
 INSTANTIATE_TEST_SUITE_P(AreRevertedNodesDown, RestoreJointRevertEpochsTest,
                          testing::Combine(testing::Bool(),
-                                          testing::Values(kRelease02Version, kNewestVersion)));
+                                          testing::Values(kRelease04Version, kNewestVersion)));
 
 TEST_F(RestoreEvidenceTest, UncommittedDeletionInAnOlderLogDoesNotRepeatTheMerge) {
   ASSERT_TRUE(create_snapshot("s"));

@@ -1,6 +1,7 @@
 // Grants and snapshot epochs that a restore has lost, and that only a silent gateway holds.
 
 #include "catalog/catalog_mark.h"
+#include "sim/scenarios/old_backup.h"
 #include "sim/scenarios/restore_evidence_fixture.h"
 #include "simio/expected_failure.h"
 
@@ -57,7 +58,7 @@ class RestoreGrantTest : public RestoreEvidenceFixture {
       cluster.get_etcd().set_items(std::move(items));
       put_record(added_gateway);
     }
-    take_backup();
+    set_backup(make_version_2_backup(cluster.get_etcd().get_items()));
     proto::VolumeRecord record = get_record();
     change(record);
     put_record(record);
@@ -66,7 +67,7 @@ class RestoreGrantTest : public RestoreEvidenceFixture {
   }
 
   void take_backup_and_migrate_after_rollback() {
-    take_backup();
+    set_backup(make_version_2_backup(cluster.get_etcd().get_items()));
     cluster.get_managers().front()->crash(CrashKind::kKill);
     world.run_for(1s);
     proto::VolumeRecord record = get_record();
@@ -109,21 +110,14 @@ class RestoreGrantTest : public RestoreEvidenceFixture {
   }
 };
 
-// Only such a cluster can return to release 0.2.0.
-class UnfinalizedRestoreGrantTest : public RestoreGrantTest {
- protected:
-  UnfinalizedRestoreGrantTest() { select_cluster_version(kRelease02Version); }
-};
-
 TEST_F(RestoreGrantTest, FirstMigrationAfterAnUpgradeLeavesASourceThatHasJustPaused) {
   EXPECT_TRUE(migrate_from_paused_source());
 }
 
-TEST_F(UnfinalizedRestoreGrantTest, FirstMigrationAfterAnUpgradeLeavesASourceThatHasJustPaused) {
-  EXPECT_TRUE(migrate_from_paused_source());
-}
-
-TEST_F(UnfinalizedRestoreGrantTest, FirstMigrationAfterAnUpgradeLeavesASourceThatCannotRenew) {
+TEST_F(RestoreGrantTest, FirstMigrationAfterARestoreLeavesASourceThatCannotRenew) {
+  take_backup();
+  mark_backup();
+  restore_backup();
   restart_manager_after_older_release();
   partition_from_nodes("gateway0");
   const bool has_started = start_migration("gateway1");
@@ -168,7 +162,7 @@ TEST_F(RestoreGrantTest, AttachExceedsTheLostAttachOfALaterLeader) {
   expect_fenced(lost_grant);
 }
 
-TEST_F(UnfinalizedRestoreGrantTest, AttachExceedsALostAttachOfAnOlderRelease) {
+TEST_F(RestoreGrantTest, AttachExceedsALostAttachOfAnOlderRelease) {
   detach_volume("v");
   partition_from_nodes("gateway1");
   take_backup_and_change_as_older_release([](proto::VolumeRecord& record) {
@@ -194,7 +188,7 @@ TEST_F(RestoreGrantTest, ImportExceedsALostAttach) {
   expect_fenced(lost_grant);
 }
 
-TEST_F(UnfinalizedRestoreGrantTest, FenceCoversALostMigrationOfAnOlderRelease) {
+TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAnOlderRelease) {
   take_backup_and_change_as_older_release(
       [](proto::VolumeRecord& record) { record.set_standby_gateway("gateway1"); });
   std::unique_ptr<Volume> source = std::exchange(volume, open_export("v", 1));
@@ -206,7 +200,7 @@ TEST_F(UnfinalizedRestoreGrantTest, FenceCoversALostMigrationOfAnOlderRelease) {
   EXPECT_TRUE(write_chunk(0, 3));
 }
 
-TEST_F(UnfinalizedRestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderRelease) {
+TEST_F(RestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderRelease) {
   proto::GatewayRecord silent_gateway;
   silent_gateway.set_name("silent");
   take_backup_and_change_as_older_release(
@@ -322,7 +316,7 @@ TEST_F(RestoreGrantTest, FenceAfterAFailoverRenewsNoOtherAttachment) {
   EXPECT_EQ(get_record().grant(), grant);
 }
 
-TEST_F(UnfinalizedRestoreGrantTest, ForcedFenceAfterAnUpgradeWaitsForNoOtherGateway) {
+TEST_F(RestoreGrantTest, ForcedFenceAfterAnUpgradeWaitsForNoOtherGateway) {
   volume.reset();
   get_gateway(0).crash(CrashKind::kKill);
   get_gateway(1).crash(CrashKind::kKill);
@@ -333,8 +327,7 @@ TEST_F(UnfinalizedRestoreGrantTest, ForcedFenceAfterAnUpgradeWaitsForNoOtherGate
   }
 }
 
-TEST_F(UnfinalizedRestoreGrantTest,
-       ForcedFenceAfterAnUpgradeSucceedsDespiteAVolumeThatCannotBeRenewed) {
+TEST_F(RestoreGrantTest, ForcedFenceAfterAnUpgradeSucceedsDespiteAVolumeThatCannotBeRenewed) {
   get_gateway(1).crash(CrashKind::kKill);
   take_backup_and_change_as_older_release([](const proto::VolumeRecord&) {});
   partition_from_nodes("gateway0");
@@ -344,7 +337,7 @@ TEST_F(UnfinalizedRestoreGrantTest,
   }
 }
 
-TEST_F(UnfinalizedRestoreGrantTest, FenceAfterAnUpgradeExceedsTheSuccessorOfAnInheritedRenewal) {
+TEST_F(RestoreGrantTest, FenceAfterAnUpgradeExceedsTheSuccessorOfAnInheritedRenewal) {
   get_gateway(1).crash(CrashKind::kKill);
   partition_from_nodes("gateway0");
   take_backup_and_change_as_older_release([](proto::VolumeRecord& record) {
@@ -357,7 +350,7 @@ TEST_F(UnfinalizedRestoreGrantTest, FenceAfterAnUpgradeExceedsTheSuccessorOfAnIn
   expect_fenced(lost_grant);
 }
 
-TEST_F(UnfinalizedRestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderReleaseToANewGateway) {
+TEST_F(RestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderReleaseToANewGateway) {
   take_backup_and_change_as_older_release([](const proto::VolumeRecord&) {});
   const uint64_t lost_grant = get_record().grant() + 1;  // Of a gateway that the backup lacks.
   restore_and_wait();
@@ -366,7 +359,7 @@ TEST_F(UnfinalizedRestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderRelea
   EXPECT_GT(get_record().grant(), lost_grant);
 }
 
-TEST_F(UnfinalizedRestoreGrantTest, FenceCoversALostMigrationOfAnOlderReleaseFromASilentSource) {
+TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAnOlderReleaseFromASilentSource) {
   take_backup_and_change_as_older_release(
       [](proto::VolumeRecord& record) { record.set_standby_gateway("gateway1"); });
   volume = open_export("v", 1);
@@ -392,7 +385,7 @@ TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAVolumeWithoutAQuorum) {
   EXPECT_FALSE(has_written);
 }
 
-TEST_F(UnfinalizedRestoreGrantTest, FenceCoversALostMigrationOfAManagerThatWasRolledBack) {
+TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAManagerThatWasRolledBack) {
   take_backup_and_migrate_after_rollback();
   mark_backup();
   start_restore();

@@ -89,18 +89,5 @@ TEST_F(RestoreSilentIdTest, NewVolumeHasAHigherIdWhileTheNodesOfADeletedOneAreDo
   run_expected_failure([&] { EXPECT_GT(id, deleted_id); });
 }
 
-class UnfinalizedRestoreIdOrderTest : public RestoreIdOrderTest {
- protected:
-  UnfinalizedRestoreIdOrderTest() { select_cluster_version(kRelease03Version); }
-};
-
-TEST_F(UnfinalizedRestoreIdOrderTest, NewVolumeHasAHigherIdAfterARestartOfAllNodes) {
-  crash_nodes(list_nodes());
-  start_nodes(list_nodes());
-  restore_backup();
-  const uint64_t id = create_volume_and_get_id();
-  run_expected_failure([&] { EXPECT_GT(id, deleted_id); });
-}
-
 }  // namespace
 }  // namespace steadydisk::sim

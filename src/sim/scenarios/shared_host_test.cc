@@ -2,7 +2,6 @@
 
 #include "catalog/catalog_keys.h"
 #include "sim/scenarios/cluster_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -10,7 +9,12 @@ namespace {
 // Two of the three voters share a host, as release 0.2.0 could place them.
 class UnfinalizedSharedHostTest : public ClusterFixture {
  protected:
-  UnfinalizedSharedHostTest() : ClusterFixture(3) { select_cluster_version(kRelease02Version); }
+  UnfinalizedSharedHostTest() : ClusterFixture(3) {}
+
+  void SetUp() override {
+    create_old_catalog(kRelease02Version);
+    ASSERT_TRUE(execute_request("create_volumes { names: 'v' size_bytes: 4194304 }"));
+  }
 
   void move_node_1_to_host_of_node_0() {
     const std::array<Host*, 2> hosts{cluster.get_managers()[0].get(), cluster.get_nodes()[1].get()};
@@ -37,13 +41,13 @@ class UnfinalizedSharedHostTest : public ClusterFixture {
   }
 };
 
-TEST_F(UnfinalizedSharedHostTest, AcknowledgementNeedsTwoHosts) {
+TEST_F(UnfinalizedSharedHostTest, GroupPreventsTheRiseThatWouldServeIt) {
   ASSERT_NO_FATAL_FAILURE(move_node_1_to_host_of_node_0());
   ASSERT_THAT(get_status().causes(),
               testing::Contains(testing::HasSubstr("two copies on one host")));
-  cluster.get_nodes()[2]->crash(CrashKind::kPowerLoss);
-  start_write(0, 2);
-  run_expected_failure([&] { EXPECT_FALSE(wait_for_requests(10s)); });
+  const Result<proto::AdminReply> refusal = execute_request("finalize_upgrade {}");
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("copies on three hosts: v"));
 }
 
 }  // namespace

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "base/rare_path.h"
+#include "gateway/export/gateway_state.pb.h"
 #include "sim/scenarios/cluster_fixture.h"
 #include "sim/workload/request_delayer.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -16,12 +16,12 @@ class UpgradeScenarioTest : public ClusterFixture {
   UpgradeScenarioTest() : ClusterFixture(4) {}
 
   void SetUp() override {
-    install_on_all_hosts(kRelease02Version);
+    install_on_all_hosts(kRelease04Version);
     ClusterFixture::SetUp();
     volume.reset();
     install_on_all_hosts(kNewestVersion);
     ASSERT_EQ(wait_until_healthy(), std::nullopt);
-    ASSERT_EQ(get_status().upgrade().cluster_version(), kRelease02Version);
+    ASSERT_EQ(get_status().upgrade().cluster_version(), kRelease04Version);
   }
 
   static void restart_host(Host& host, FormatVersion version = kNewestVersion) {
@@ -53,7 +53,7 @@ TEST_F(UpgradeScenarioTest, AbsentOrOldDaemonPreventsTheRise) {
   for (Host* host : std::initializer_list<Host*>{&node, &get_gateway(1)}) {
     host->crash(CrashKind::kPowerLoss);
     EXPECT_THAT(finalize_upgrade(), HasSubstr("started or removed: " + host->get_name()));
-    restart_host(*host, kRelease02Version);
+    restart_host(*host, kRelease04Version);
     EXPECT_THAT(finalize_upgrade(), HasSubstr("older release: " + host->get_name()));
     restart_host(*host);
   }
@@ -63,7 +63,7 @@ TEST_F(UpgradeScenarioTest, AbsentOrOldDaemonPreventsTheRise) {
 
 TEST_F(UpgradeScenarioTest, DelayedDetachIsRefusedByTheManagersOfBothReleases) {
   RequestDelayer delayer(cluster);
-  for (const FormatVersion version : {kNewestVersion, kRelease02Version}) {
+  for (const FormatVersion version : {kNewestVersion, kRelease04Version}) {
     restart_host(manager, version);
     world.run_for(5s);
     const uint64_t expired_count = rare_path_counter<"manager.expired_request">;
@@ -81,7 +81,7 @@ TEST_F(UpgradeScenarioTest, AbsentOrOldStandbyManagerPreventsTheRise) {
   ViolationLog violations;
   Environment environment{world, cluster.get_scenario(), violations, {}, [](Host&, MessageType) {}};
   ManagerHost standby(environment, "standby", cluster.get_etcd());
-  restart_host(standby, kRelease02Version);
+  restart_host(standby, kRelease04Version);
   EXPECT_THAT(finalize_upgrade(), HasSubstr("managers run an older release: standby"));
   restart_host(standby);
   world.run_for(5s);
@@ -101,7 +101,7 @@ TEST_F(UpgradeScenarioTest, StandbyThatHasJustStoppedPreventsTheRise) {
   ASSERT_EQ(get_status().upgrade().blockers_size(), 0);
   standby.crash(CrashKind::kKill);
   EXPECT_FALSE(execute_request("finalize_upgrade {}"));
-  EXPECT_EQ(get_status().upgrade().cluster_version(), kRelease02Version);
+  EXPECT_EQ(get_status().upgrade().cluster_version(), kRelease04Version);
 }
 
 TEST_F(UpgradeScenarioTest, DaemonsRememberTheVersionWithoutAManager) {
@@ -150,14 +150,17 @@ TEST_F(UpgradeScenarioTest, GatewayThatIsPausedThroughTheRiseRefusesNoPlainName)
   ASSERT_TRUE(execute_request("create_volumes { names: 'new' size_bytes: 4194304 }"));
   const auto reply = execute_request("attach_volumes { names: 'new' gateway: 'gateway1' }");
   ASSERT_TRUE(reply);
-  run_expected_failure([&] { EXPECT_FALSE(reply->exports(0).is_plain_name_refused()); });
+  EXPECT_FALSE(reply->exports(0).is_plain_name_refused());
 }
 
-// The last leader has the same catalog and gets the same registration as in the previous test.
+// The state file is from before the rise from version 2, and so has no marks.
 TEST_F(UpgradeScenarioTest, StateFileFromBeforeTheRiseAdmitsNoFormerClientAfterAnEtcdRestore) {
   world.run_for(10s);
   GatewayHost& gateway = get_gateway(1);
-  const std::string old_state = gateway.get_state_file().get_contents();
+  proto::GatewayState old_state;
+  ASSERT_TRUE(old_state.ParseFromString(gateway.get_state_file().get_contents()));
+  old_state.set_version(kRelease02Version);
+  old_state.clear_export_marks();
   ASSERT_TRUE(execute_request("finalize_upgrade { forget_clients: true }"));
   const SimulatedEtcd::Items backup = cluster.get_etcd().get_items();
   const char* create_request = "create_volumes { names: 'new' size_bytes: 4194304 }";
@@ -171,7 +174,7 @@ TEST_F(UpgradeScenarioTest, StateFileFromBeforeTheRiseAdmitsNoFormerClientAfterA
     host->crash(CrashKind::kPowerLoss);
   }
   world.run_for(1s);
-  gateway.get_state_file().set_contents(old_state);
+  gateway.get_state_file().set_contents(old_state.SerializeAsString());
   cluster.get_etcd().set_items(backup);
   std::ranges::for_each(cluster.get_hosts(), &Host::start);
   ASSERT_EQ(wait_until_healthy(), std::nullopt);
@@ -202,7 +205,7 @@ TEST_F(UpgradeScenarioTest, CatalogRestoreDoesNotLowerTheVersion) {
     world.run_for(1s);
     cluster.get_etcd().set_items(backup);
 
-    restart_host(manager, kRelease02Version);
+    restart_host(manager, kRelease04Version);
     world.run_for(10s);
     EXPECT_EQ(get_status().nodes(0).state(), "down");
 

@@ -78,33 +78,6 @@ TEST_F(WrongDiskTest, ImagesOfTheWaitingRightDisksCountAsRolledBack) {
   EXPECT_EQ(get_status().unavailable_group_count(), 1);
 }
 
-class Version4WrongDiskTest : public WrongDiskTest {
- protected:
-  Version4WrongDiskTest() { select_cluster_version(kRelease03Version); }
-};
-
-TEST_F(Version4WrongDiskTest, RightDisksServeAfterASecondRestart) {
-  ASSERT_NO_FATAL_FAILURE(start_right_disks_without_third_voter());
-  restart_nodes();
-  cluster.get_nodes()[2]->start();
-  const bool is_served = verify_volume();
-  run_expected_failure([&] { EXPECT_TRUE(is_served); });
-}
-
-class UnfinalizedWrongDiskTest : public WrongDiskTest {
- protected:
-  UnfinalizedWrongDiskTest() { select_cluster_version(kRelease02Version); }
-};
-
-TEST_F(UnfinalizedWrongDiskTest, VolumeServesOnceTwoNodesHaveTheirRightDisksAgain) {
-  const Images old_images = restart_nodes();
-  ASSERT_TRUE(write_all_chunks(2));
-  ASSERT_EQ(wait_until_healthy(), std::nullopt);
-  restart_nodes(restart_nodes(old_images));
-  const bool is_served = verify_volume();
-  run_expected_failure([&] { EXPECT_TRUE(is_served); });
-}
-
 // The old images catch up one after the other, and then alone store a write.
 TEST_F(WrongDiskTest, RightDisksServeNoOlderDataOnceTheOldImagesHaveVoted) {
   const Images old_images = restart_nodes();

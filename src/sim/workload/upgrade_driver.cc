@@ -58,7 +58,7 @@ void UpgradeDriver::replace_release(Host& host, DamageInjector& damage) {
     count_rare_path<"sim.release_rolled_back">();
   }
   host.crash(CrashKind::kKill);
-  host.install_version(is_rollback ? cluster_.get_scenario().previous_version : kNewestVersion);
+  host.install_version(is_rollback ? kRelease04Version : kNewestVersion);
   damage.start_host(host);
 }
 

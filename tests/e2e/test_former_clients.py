@@ -1,32 +1,18 @@
-"""Below cluster version 4, a gateway answers only the clients that its successor would know."""
+"""A former client cannot open a later attachment, whatever its gateway has lost."""
 
 import os
 import socket
-import subprocess
-from pathlib import Path
 
 import nbd
 import pytest
 
-from known_issues.expectations import expect_true, fails_always, poll_until
 from support.cluster import MIB, run_program, wait_until
-from support.nbd_client import NbdClient
-from support.process_cluster import UNWRITABLE_FILES_PREFIX, ProcessCluster
+from support.process_cluster import ProcessCluster
 
 BLOCK = b"a" * 4096
 CONTAINER_PREFIX = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
-
-def has_pidfs() -> bool:
-    descriptors = [os.pidfd_open(os.getpid()), os.pidfd_open(os.getppid())]
-    inodes = {os.fstat(descriptor).st_ino for descriptor in descriptors}
-    for descriptor in descriptors:
-        os.close(descriptor)
-    return len(inodes) == 2
-
-
-needs_container = pytest.mark.skipif(os.geteuid() != 0 or not has_pidfs(),
-                                     reason="it needs root and Linux 6.9")
+needs_container = pytest.mark.skipif(os.geteuid() != 0, reason="it needs root")
 
 
 def is_gateway_listening(cluster: ProcessCluster) -> bool:
@@ -56,18 +42,18 @@ def make_writer_command(cluster: ProcessCluster) -> list[str]:
     return ["qemu-io", "--format", "raw", "-c", "write 0 4k", cluster.get_nbd_uri("disk")]
 
 
-def assert_only_this_process_refused(cluster: ProcessCluster) -> None:
-    run_program(*make_writer_command(cluster))
+def assert_only_token_admitted(cluster: ProcessCluster) -> None:
+    cluster.write_export(cluster.query_json("volume", "show", "disk")["nbd_export"], BLOCK)
     with pytest.raises(nbd.Error):
         cluster.write_export("disk", BLOCK)
 
 
 @needs_container
-def test_container_without_its_state_file_refuses_only_former_clients(
+def test_container_without_its_state_file_refuses_former_clients(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     cluster.command_prefixes["gateway-0"] = CONTAINER_PREFIX
-    cluster.start_unfinalized_cluster(nodes=3)
+    cluster.start_cluster(nodes=3)
     cluster.create_attached_volume("disk", MIB)
     attach_again(cluster)  # A detach stores the gateway's first report in the catalog.
     cluster.kill_processes("manager-0")
@@ -77,33 +63,32 @@ def test_container_without_its_state_file_refuses_only_former_clients(
     cluster.start_process("manager-0")
     start_gateway(cluster, CONTAINER_PREFIX)
     attach_again(cluster)
-    assert_only_this_process_refused(cluster)
+    assert_only_token_admitted(cluster)
 
 
-@pytest.mark.parametrize("are_files_lost", [False, True])
+@pytest.mark.parametrize("is_state_file_lost", [False, True])
 def test_process_of_a_fenced_attachment_is_refused(process_cluster: ProcessCluster,
-                                                   are_files_lost: bool) -> None:
+                                                   is_state_file_lost: bool) -> None:
     cluster = process_cluster
-    cluster.start_unfinalized_cluster(nodes=3)
+    cluster.start_cluster(nodes=3)
     cluster.create_attached_volume("disk", MIB)
     cluster.kill_processes("manager-0")
     with cluster.open_export("disk"):
         kill_gateway(cluster)
-    if are_files_lost:
+    if is_state_file_lost:
         cluster.erase_disk("gateway-0")
-        os.unlink(cluster.get_nbd_socket() + ".clients")
     cluster.start_process("manager-0")
     cluster.run_command("gateway", "fence", "gateway-0")
     start_gateway(cluster, [])
     attach_again(cluster)
-    assert_only_this_process_refused(cluster)
+    assert_only_token_admitted(cluster)
     cluster.run_command("volume", "attach", "disk", "--gateway", "gateway-0", "--forget-clients")
     cluster.write_export("disk", BLOCK)
 
 
-def test_client_file_alone_records_a_client(process_cluster: ProcessCluster) -> None:
+def test_client_that_the_state_file_lacks_is_refused(process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
-    cluster.start_unfinalized_cluster(nodes=3)
+    cluster.start_cluster(nodes=3)
     cluster.create_attached_volume("disk", MIB)
     cluster.kill_processes("manager-0")
     state_path = cluster.directory / "gateway-0/gateway.state"
@@ -118,32 +103,14 @@ def test_client_file_alone_records_a_client(process_cluster: ProcessCluster) -> 
     cluster.run_command("gateway", "fence", "gateway-0")
     start_gateway(cluster, [])
     attach_again(cluster)
-    assert_only_this_process_refused(cluster)
-
-
-def test_only_a_new_client_waits_while_nothing_can_record_it(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_unfinalized_cluster(nodes=3)
-    cluster.create_attached_volume("disk", MIB)
-    with cluster.open_export("disk"):
-        cluster.kill_processes("manager-0")
-        kill_gateway(cluster)
-    start_gateway(cluster, UNWRITABLE_FILES_PREFIX)
-    NbdClient(cluster, "disk").write_range(BLOCK)
-
-    with subprocess.Popen(make_writer_command(cluster)) as writer:
-        with pytest.raises(subprocess.TimeoutExpired):
-            writer.wait(1)
-        cluster.start_process("manager-0")
-        assert writer.wait() == 0
+    assert_only_token_admitted(cluster)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts need root")
 def test_full_file_system_stops_no_client_without_a_manager(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
-    cluster.start_unfinalized_cluster(nodes=3, gateways=0)
+    cluster.start_cluster(nodes=3, gateways=0)
     directory = cluster.directory / "gateway-0"
     directory.mkdir()
     run_program("mount", "-t", "tmpfs", "-o", "size=1M", "none", directory)
@@ -163,47 +130,17 @@ def test_full_file_system_stops_no_client_without_a_manager(
         kill_gateway(cluster)
 
 
-def test_inherited_socket_has_its_client_file_in_the_runtime_directory(
+def test_gateway_of_another_name_refuses_the_former_clients_of_its_socket(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
-    cluster.start_unfinalized_cluster(nodes=3)
+    cluster.start_cluster(nodes=3)
     cluster.create_attached_volume("disk", MIB)
-    kill_gateway(cluster)
-    os.unlink(cluster.get_nbd_socket())
-    directory = cluster.directory / "run"
-    directory.mkdir()
-    start_gateway(cluster, ["systemd-socket-activate", "--listen", cluster.get_nbd_socket(),
-                            "--setenv", f"RUNTIME_DIRECTORY={directory}"])
-    cluster.write_export("disk", BLOCK)
-    wait_until((directory / "nbd.sock.clients").exists, "the client file exists")
-
-
-def test_state_file_suffices_if_the_client_file_cannot_be_created(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    (cluster.directory / "gateway-0.sock.clients").mkdir()
-    cluster.start_unfinalized_cluster(nodes=3)
-    cluster.create_attached_volume("disk", MIB)
+    with cluster.open_export("disk"):
+        kill_gateway(cluster)
+    cluster.run_command("gateway", "fence", "gateway-0")
     cluster.kill_processes("manager-0")
-    cluster.write_export("disk", BLOCK)
-
-
-@fails_always
-def test_state_file_suffices_if_the_client_file_cannot_be_replaced(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_unfinalized_cluster(nodes=3)
-    cluster.create_attached_volume("disk", MIB)
-    cluster.write_export("disk", BLOCK)
-    cluster.kill_processes("manager-0")
-    kill_gateway(cluster)
-    spare_path = Path(cluster.get_nbd_socket() + ".clients.spare")
-    spare_path.unlink(missing_ok=True)
-    spare_path.mkdir()
-    start_gateway(cluster, [])
-
-    with subprocess.Popen(make_writer_command(cluster)) as writer:
-        has_finished = poll_until(lambda: writer.poll() is not None, 5)
-        cluster.start_process("manager-0")
-        assert writer.wait() == 0
-    expect_true(has_finished, "a new client has no answer until a manager runs")
+    cluster.start_process("manager-0")
+    successor = cluster.add_gateway(nbd_socket=cluster.get_nbd_socket())
+    wait_until(lambda: cluster.run_command("volume", "attach", "disk", "--gateway", successor,
+                                           check=False).returncode == 0, "the gateway is up")
+    assert_only_token_admitted(cluster)

@@ -1,1 +1,0 @@
-add_component(nbd_ledger DEPENDS steadydisk_gateway_export steadydisk_nbd)
