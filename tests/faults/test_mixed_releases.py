@@ -83,7 +83,7 @@ def test_group_reverts_under_each_release_and_after_the_rise(old_cluster: Cluste
         assert_group_contents(cluster, images[snapshot])
     backup_path = back_up_catalog(cluster)
 
-    for name in list_daemons(cluster, "manager", "node", "gateway"):
+    for name in list_daemons(cluster, "manager", "worker", "node", "gateway"):
         replace_binary(cluster, name, BINARY)
         cluster.wait_until_healthy()
     cluster.finalize_upgrade()
@@ -99,7 +99,7 @@ def test_vhost_user_socket_survives_the_upgrade(old_cluster: Cluster) -> None:
         return str(old_cluster.query_json("volume", "show", "disk")["vhost_user_socket"])
 
     old_cluster.create_attached_volume("disk", 4 * MIB)
-    for name in list_daemons(old_cluster, "manager", "node", "gateway"):
+    for name in list_daemons(old_cluster, "manager", "worker", "node", "gateway"):
         replace_binary(old_cluster, name, BINARY)
     old_cluster.finalize_upgrade()
     wait_until(lambda: Path(get_socket_path()).is_socket(), "the socket exists")

@@ -22,6 +22,10 @@ from support.spares import wait_for_spares
 
 OLD_SOFTWARE = {"release": "0.4.0", "supported_version": 5}
 
+in_both_orders = pytest.mark.parametrize(
+    "roles", [("manager", "worker", "node", "gateway"), ("gateway", "node", "worker", "manager")],
+    ids="-".join)
+
 
 @pytest.fixture
 def start_old_cluster(make_cluster):
@@ -82,8 +86,7 @@ class RollingRestarter:
                          and event.gateway_pid in self.stopped_pids)] == []
 
 
-@pytest.mark.parametrize("roles", [("manager", "node", "gateway"), ("gateway", "node", "manager")],
-                         ids="-".join)
+@in_both_orders
 def test_rolling_upgrade_and_rollback_fail_no_request(start_old_cluster, roles):
     cluster = start_old_cluster("--nodes", 4, "--managers", 2, "--capacity", "384MiB")
     history_path = cluster.directory / "history.jsonl"
@@ -136,8 +139,7 @@ def start_unfinished_import(cluster, stream, volume):
     assert cluster.query_json("volume", "show", volume)["state"] == "importing"
 
 
-@pytest.mark.parametrize("roles", [("manager", "node", "gateway"), ("gateway", "node", "manager")],
-                         ids="-".join)
+@in_both_orders
 def test_cluster_upgrades_and_rolls_back_whole(make_cluster, tmp_path, roles):
     cluster = make_cluster()
 
@@ -210,8 +212,7 @@ def back_up_and_restore(cluster: Cluster, binary: str, snapshot: str) -> None:
     cluster.assert_contents(snapshot, image)
 
 
-@pytest.mark.parametrize("roles", [("manager", "worker", "node", "gateway"),
-                                   ("gateway", "node", "worker", "manager")], ids="-".join)
+@in_both_orders
 def test_encrypted_cluster_with_backups_upgrades_and_rolls_back(
         start_old_cluster: Callable[..., Cluster], tmp_path: Path, roles: tuple[str, ...]) -> None:
     cluster = start_old_cluster("--nodes", 4, "--capacity", "384MiB", "--encrypt")
@@ -269,7 +270,7 @@ def test_old_release_blocks_the_rise_and_is_refused_after_it(start_old_cluster, 
                    "already exists")
     assert cluster.query_json("snapshot", "create", "--all", "new") == {"created": ["disk@new"]}
 
-    for name in ("manager-0", "node-0", "node-1", "node-2", "gateway-0"):
+    for name in ("manager-0", "worker-0", "node-0", "node-1", "node-2", "gateway-0"):
         replace_binary(cluster, name, BINARY)
         cluster.wait_until_healthy()
     run_old_command(cluster, "snapshot", "import", tmp_path / "by-new.sdb", "imported")
