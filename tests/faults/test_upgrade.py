@@ -255,8 +255,9 @@ def test_gateway_reloads_into_each_release_without_a_disconnection(
 
 
 def hash_files(directory):
+    """Omits a gateway's process stamp, which is no data: each start replaces it."""
     return {path: hashlib.sha256(path.read_bytes()).hexdigest()
-            for path in directory.iterdir() if path.is_file()}
+            for path in directory.iterdir() if path.is_file() and path.name != "process.stamp"}
 
 
 def test_old_release_blocks_the_rise_and_is_refused_after_it(start_old_cluster, tmp_path):
