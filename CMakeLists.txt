@@ -11,6 +11,9 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
 add_compile_options(
   "$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-restrict;-Wno-free-nonheap-object>")
 
+# Thin archives refer to their objects, instead of copying them.
+set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qcT <TARGET> <LINK_FLAGS> <OBJECTS>")
+
 option(BUILD_TESTING "Build the tests" ON)
 option(USE_TCMALLOC "Link steadydisk with tcmalloc. Sanitizers need their own allocator" ON)
 option(BUILD_FUZZERS "Link the fuzz targets with libFuzzer" OFF)

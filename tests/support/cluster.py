@@ -72,7 +72,7 @@ class Cluster:
         self.directory = Path(directory)
         self.config_path = self.directory / "client.toml"
 
-    def start_cluster(self, nodes=4, gateways=1, managers=1, capacity="256MiB", profile="none",
+    def start_cluster(self, nodes=4, gateways=1, managers=1, capacity="128MiB", profile="none",
                       tls=False, is_encrypted=False):
         run_steadydisk(
             "cluster", "up", self.directory, "--nodes", nodes, "--gateways", gateways,
