@@ -10,3 +10,9 @@
 
 The last cause is inferred from the failed run's log. Six runs on one to four cores did not reproduce it. A first replacement accepted the limit of any other node, and an
 independent reading (by a model) found that weaker. A second ended the added rebuild early, and could start it before the first node had returned.
+
+## A fourth, on a machine with a load average of 100
+
+`test_demoted_volume_with_another_key_names_the_remedy` timed out on 0.4.0, and a loop of its first half reproduced that. The standby repeats its
+attempt, which begins an import, finds the other key, and cancels it. `standby remove` between those steps leaves the volume importing, as the manual
+says, so the base snapshot could not be deleted. The manual's remedy lacked `snapshot abort-import`. It and the test now have that step.

@@ -502,6 +502,8 @@ def test_demoted_volume_with_another_key_names_the_remedy(
                "the standby reports the keys")
 
     sites.a.run_command("standby", "remove", "db")
+    # The removal can interrupt a repeated attempt between its import's start and its refusal.
+    sites.a.run_command("snapshot", "abort-import", "db", check=False)
     sites.a.run_command("volume", "create", "db-old", "--from", demotion)
     sites.a.run_command("snapshot", "unprotect", demotion)
     wait_until(lambda: sites.a.run_command("snapshot", "delete", demotion,
