@@ -92,10 +92,14 @@ TEST_F(RequestLoopTest, RemoteResultsRaiseTheSnapshotClock) {
 }
 
 TEST_F(RequestLoopTest, RenewalWaitsForTheWriteOfAStalledLoop) {
-  stall_request_loop(1s);
-  const auto write = start_write(*volume, 0, kBlockSize, 'b');
+  // The first grant determines the export's token, so it must precede the client.
   proto::VolumeAssignment& assignment = *assignments.mutable_volumes(0);
   assignment.set_first_grant(1);
+  publish_assignments();
+  volume = open_volume("v1");
+  ASSERT_TRUE(write_bytes(0, kBlockSize, 'a'));
+  stall_request_loop(1s);
+  const auto write = start_write(*volume, 0, kBlockSize, 'b');
   assignment.set_grant(2);
   publish_assignments();
   world.run_for(500ms);
