@@ -613,6 +613,7 @@ void Replica::update_roles() {
   if (candidate_ && candidate_->has_won()) {
     const std::unique_ptr<Candidate> candidate = std::move(candidate_);
     ReplicationStatistics& statistics = context_.node.statistics;
+    count_rare_path<"replication.takeover_won">();
     ++statistics.takeover_count;
     const Duration duration = context_.node.get_time() - candidate->get_start_time();
     statistics.takeover_latency.record(duration);

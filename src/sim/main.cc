@@ -5,6 +5,7 @@
 #include <array>
 #include <thread>
 
+#include "sim/jittery_fleet.h"
 #include "sim/seed_runner.h"
 
 namespace {
@@ -39,6 +40,10 @@ int main(int argc, char** argv) {
   std::vector<std::string> feature_names;
   app.add_option("--feature", feature_names, "A feature that every seed must have")
       ->check(CLI::IsMember(features_by_name));
+  size_t fleet_node_count = 0;
+  app.add_option("--fleet", fleet_node_count,
+                 "Instead, measure this many nodes on a jittery network, with the first seed")
+      ->check(CLI::Range(20, 1000));
   app.add_flag("-v,--verbose", verbosity,
                "Log faults and daemons; twice adds requests, three times adds messages");
   CLI11_PARSE(app, argc, argv);
@@ -50,6 +55,10 @@ int main(int argc, char** argv) {
   constexpr std::array kLogLevels = {spdlog::level::off, spdlog::level::info, spdlog::level::debug,
                                      spdlog::level::trace};
   const auto log_level = kLogLevels[std::min(verbosity, kLogLevels.size() - 1)];
+  if (fleet_node_count > 0) {
+    steadydisk::sim::print_fleet_report(range.first_seed, fleet_node_count, log_level);
+    return 0;
+  }
   const RunSummary summary = run_seeds(range, [&](uint64_t seed) {
     return steadydisk::sim::run_simulation(seed, log_level, features);
   });

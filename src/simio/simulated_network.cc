@@ -56,11 +56,29 @@ void SimulatedNetwork::set_connections_blocked(const std::string& client, const 
   }
 }
 
+void SimulatedNetwork::black_hole_connections(const std::string& client, const std::string& server,
+                                              double probability) {
+  for (const auto& socket : sockets_) {
+    if (socket->is_accepted() && (server.empty() || socket->get_host() == server) &&
+        (client.empty() || socket->get_peer_host() == client) &&
+        world_.get_random("simulated_network").draw_chance(probability)) {
+      socket->set_black_hole(true);
+    }
+  }
+}
+
+void SimulatedNetwork::heal_black_holes() {
+  for (const auto& socket : sockets_) {
+    socket->set_black_hole(false);
+  }
+  resume_transmission();
+}
+
 void SimulatedNetwork::heal_partitions() {
   blocked_connections_.clear();
   port_blocked_hosts_.clear();
   blocked_links_.clear();
-  resume_transmission();
+  heal_black_holes();
 }
 
 void SimulatedNetwork::reset_connections(const std::string& host, const std::string& other_host) {
@@ -75,8 +93,13 @@ void SimulatedNetwork::reset_connections(const std::string& host, const std::str
 std::unique_ptr<Connection> SimulatedNetwork::connect(SimulatedProcess& process,
                                                       const std::string& address) {
   auto socket = create_socket(process);
-  world_.schedule_event(options_.latency.draw_latency(world_.get_random("simulated_network")),
-                        [this, socket, address] { complete_handshake(socket, address); });
+  ++connect_count_;
+  Random& random = world_.get_random("simulated_network");
+  Duration delay = options_.latency.draw_latency(random);
+  if (options_.loss_probability > 0 && random.draw_chance(2 * options_.loss_probability)) {
+    delay += kConnectRetransmissionTimeout;
+  }
+  world_.schedule_event(delay, [this, socket, address] { complete_handshake(socket, address); });
   return socket->create_connection();
 }
 
@@ -124,7 +147,10 @@ bool SimulatedNetwork::is_reachable(const std::string& source,
 }
 
 std::shared_ptr<SimulatedSocket> SimulatedNetwork::create_socket(SimulatedProcess& process) {
-  std::erase_if(sockets_, [](const auto& socket) { return socket->is_finished(); });
+  if (sockets_.size() >= sweep_socket_count_) {
+    std::erase_if(sockets_, [](const auto& socket) { return socket->is_finished(); });
+    sweep_socket_count_ = sockets_.size() + sockets_.size() / 256;
+  }
   return sockets_.emplace_back(std::make_shared<SimulatedSocket>(*this, process));
 }
 

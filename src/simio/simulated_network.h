@@ -24,7 +24,16 @@ class SimulatedNetwork {
     double split_probability = 0.1;
     // How far a sender may be ahead of its receiver before get_queued_bytes() grows.
     size_t window_bytes = 256 << 10;
+    // The chance that a packet is lost. As with TCP, later data on its connection causes a
+    // retransmission. Otherwise the stream waits for kRetransmissionTimeout.
+    double loss_probability = 0;
+    // Among the losses, those that later data does not repair, as when the window is full.
+    double stall_probability = 0.1;
   };
+
+  // Linux's defaults, for data and for a connection attempt.
+  static constexpr Duration kRetransmissionTimeout = 200ms;
+  static constexpr Duration kConnectRetransmissionTimeout = 1s;
 
   explicit SimulatedNetwork(SimulatedWorld& world) : world_(world) {}
 
@@ -49,7 +58,14 @@ class SimulatedNetwork {
     return are_ports_blocked(server) ||
            (!blocked_connections_.empty() && blocked_connections_.contains({client, server}));
   }
+  // Holds back, until it is healed, each present connection that host `client` has opened to
+  // host `server`, with `probability`. An empty name stands for any host. New connections work.
+  void black_hole_connections(const std::string& client, const std::string& server,
+                              double probability = 1);
+  void heal_black_holes();
   void heal_partitions();
+  // The number of connections that have been opened.
+  uint64_t get_connect_count() const { return connect_count_; }
   // Breaks the connections of `host`, with `other_host` or by default with anyone. Bytes in
   // flight are lost, and both ends get on_close.
   void reset_connections(const std::string& host, const std::string& other_host = "");
@@ -90,6 +106,8 @@ class SimulatedNetwork {
   std::map<std::string, std::string> hosts_by_address_;  // Also of closed listeners.
   std::vector<std::shared_ptr<SimulatedSocket>> sockets_;
   std::vector<Callback<>> blocked_handshakes_;
+  size_t sweep_socket_count_ = 0;  // At this size, the finished ones are removed from `sockets_`.
+  uint64_t connect_count_ = 0;
   int next_port_ = 40000;
 };
 

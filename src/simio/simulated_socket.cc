@@ -116,6 +116,13 @@ void SimulatedSocket::reset_both_ends() {
   }
 }
 
+void SimulatedSocket::set_black_hole(bool is_black_hole) {
+  is_black_hole_ = is_black_hole;
+  if (const auto peer = peer_.lock()) {
+    peer->is_black_hole_ = is_black_hole;
+  }
+}
+
 void SimulatedSocket::retransmit() {
   if (!in_flight_.empty()) {
     world_.schedule_event(
@@ -164,13 +171,41 @@ void SimulatedSocket::transmit_segment(Bytes bytes) {
   const Duration latency =
       network_.get_options().latency.draw_latency(world_.get_random("simulated_socket")) +
       network_.get_host_delay(host_);
-  in_flight_.push_back({world_.get_elapsed_time() + latency, std::move(bytes)});
-  world_.schedule_event(latency, [self = shared_from_this()] { self->move_arrived_segments(); });
+  Segment segment{world_.get_elapsed_time() + latency, std::move(bytes)};
+  apply_packet_loss(segment, latency);
+  schedule_arrival(segment.arrival_time);
+  in_flight_.push_back(std::move(segment));
+}
+
+// TCP repairs a loss at once if three more packets follow it, so only the last three count.
+void SimulatedSocket::apply_packet_loss(Segment& segment, Duration latency) {
+  constexpr size_t kPacketBytes = 1448;
+  const SimulatedNetwork::Options& options = network_.get_options();
+  Random& random = world_.get_random("simulated_socket");
+  const size_t packet_count = std::min<size_t>(1 + segment.bytes.size() / kPacketBytes, 3);
+  if (options.loss_probability > 0 &&
+      random.draw_chance(options.loss_probability * static_cast<double>(packet_count))) {
+    segment.arrival_time += SimulatedNetwork::kRetransmissionTimeout;
+    segment.awaits_later_data = !random.draw_chance(options.stall_probability);
+    return;
+  }
+  for (Segment& earlier : in_flight_) {
+    if (std::exchange(earlier.awaits_later_data, false)) {
+      // The retransmission follows the acknowledgement of `segment`.
+      earlier.arrival_time = std::min(earlier.arrival_time, segment.arrival_time + 2 * latency);
+      schedule_arrival(std::max(earlier.arrival_time, segment.arrival_time));
+    }
+  }
+}
+
+void SimulatedSocket::schedule_arrival(Duration arrival_time) {
+  world_.schedule_event(arrival_time - world_.get_elapsed_time(),
+                        [self = shared_from_this()] { self->move_arrived_segments(); });
 }
 
 void SimulatedSocket::move_arrived_segments() {
   const auto peer = peer_.lock();
-  if (peer == nullptr || !network_.is_reachable(host_, peer_host_) ||
+  if (peer == nullptr || is_black_hole_ || !network_.is_reachable(host_, peer_host_) ||
       network_.are_connections_blocked(is_accepted_ ? peer_host_ : host_,
                                        is_accepted_ ? host_ : peer_host_)) {
     return;

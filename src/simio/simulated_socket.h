@@ -25,6 +25,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   const std::string& get_host() const { return host_; }
   const std::string& get_peer_host() const { return peer_host_; }
   bool is_owned_by(const SimulatedProcess& process) const { return process_ == &process; }
+  bool is_accepted() const { return is_accepted_; }
   bool is_closed() const { return process_ == nullptr; }
   // Whether nothing can happen to this socket any more.
   bool is_finished() const;
@@ -35,6 +36,8 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   // Reports `error` through on_close, after the bytes that have already arrived.
   void fail(Error error);
   void reset_both_ends();
+  // Applies to both ends.
+  void set_black_hole(bool is_black_hole);
   // Continues after a link was unblocked.
   void retransmit();
 
@@ -43,13 +46,16 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   using Bytes = std::vector<std::byte>;
   struct Segment {
     Duration arrival_time;
-    Bytes bytes;  // Empty for a close.
+    Bytes bytes;                     // Empty for a close.
+    bool awaits_later_data = false;  // It is lost, and a later segment would reveal that.
   };
 
   void send(std::span<const std::byte> bytes);
   void schedule_transmission();
   void transmit_queued_bytes();
   void transmit_segment(Bytes bytes);
+  void apply_packet_loss(Segment& segment, Duration latency);
+  void schedule_arrival(Duration arrival_time);
   void move_arrived_segments();
   void receive_segment(Bytes bytes);
   void schedule_delivery(Duration delay = 0ns);
@@ -61,6 +67,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   std::string host_;
   std::string peer_host_;
   bool is_accepted_ = false;
+  bool is_black_hole_ = false;
   std::optional<PeerIdentity> peer_identity_;
   std::weak_ptr<SimulatedSocket> peer_;
   std::shared_ptr<Connection::Handlers> handlers_;
