@@ -18,6 +18,7 @@ constexpr Duration kInitialRetryDelay = 250us;
 constexpr Duration kMaxRetryDelay = 100ms;
 // With a longer one, the groups that a busy primary has refused most would starve.
 constexpr Duration kMaxBackpressureDelay = 8ms;
+constexpr Duration kDelayedTakeoverPollInterval = 1ms;
 constexpr Duration kMaxCommitTimeout = 4s;
 constexpr int kOverloadTimeoutRatio = 32;
 // Of the commit timeout. Backpressure usually means an overload, to which a takeover would add.
@@ -108,7 +109,11 @@ void CommitStream::start_attempt() {
   target_ = *target;
   exchange_.open(target_.node_id);
   trace_.attempt_time = progress_time_ = pool_.get_time();
-  timer_.start(timeout_, [this] { check_timeout(); });
+  if (locator_.should_delay_takeover()) {
+    delay_takeover();
+  } else {
+    timer_.start(timeout_, [this] { check_timeout(); });
+  }
   send_operations();
 }
 
@@ -302,9 +307,27 @@ bool CommitStream::is_superseded(const Rejection& rejection, const Operation& op
 }
 
 void CommitStream::handle_suspicion(bool is_connection_lost) {
-  if (!is_retry_scheduled_ && (is_connection_lost || locator_.has_alternative())) {
-    schedule_retry(is_connection_lost ? RetryCause::kLostConnection : RetryCause::kSilentPrimary);
+  if (is_retry_scheduled_) {
+    return;
   }
+  if (is_connection_lost) {
+    schedule_retry(RetryCause::kLostConnection);
+  } else if (locator_.should_delay_takeover()) {
+    delay_takeover();
+  } else if (locator_.has_alternative()) {
+    schedule_retry(RetryCause::kSilentPrimary);
+  }
+}
+
+// The attempt continues meanwhile.
+void CommitStream::delay_takeover() {
+  count_rare_path<"client.takeover_delayed">();
+  timer_.start(kDelayedTakeoverPollInterval, [this] {
+    check_timeout();
+    if (locator_.is_target_suspect()) {
+      handle_suspicion(/*is_connection_lost=*/false);
+    }
+  });
 }
 
 // Pending operations always have a timer, so that no lost message stalls them for ever.
@@ -332,7 +355,7 @@ void CommitStream::check_timeout(bool is_extended) {
   } else {
     count_rare_path<"client.commit_timeout">();
     timeout_ = compute_backoff(timeout_, 1, kMaxCommitTimeout);
-    locator_.record_failure();
+    locator_.record_timeout();
     schedule_retry(RetryCause::kCommitTimeout);
   }
 }

@@ -91,6 +91,7 @@ class CommitStream : private Exchange::Observer {
   void start_attempt();
   void send_operations();
   void schedule_retry(RetryCause cause);
+  void delay_takeover();
   bool leave_slow_primary();
   void leave_refusing_primary();
 

@@ -14,10 +14,20 @@ namespace {
 
 // For a node that is slow, or that requests consider but do not use.
 constexpr Duration kUnusedSamplingInterval = 10 * kSamplingInterval;
+constexpr Duration kFastSamplingDuration = 2s;
 constexpr Duration kConnectionTimeout = 2s;
+// Further pings repair a lost probe in 2 ms. It counts as this much, or a node that alone loses
+// packets would never be slow, and would keep its share of the requests.
+constexpr Duration kRepairedLossDelay = 10ms;
+constexpr Duration kMaxTailTimeout = 1s;
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 constexpr uint64_t kUnsampledToken = Duration::max().count();  // Its reply is no latency sample.
+constexpr uint64_t kPeriodicTokenFlag = uint64_t{1} << 63;     // The other bits are the send time.
 constexpr size_t kPaddingBytes = 8 << 10;                      // A database page.
+
+Instant get_send_time(uint64_t token) {
+  return Instant(Duration(static_cast<int64_t>(token & ~kPeriodicTokenFlag)));
+}
 
 // Of a request and its reply.
 size_t get_transfer_bytes(const Message& request) {
@@ -46,6 +56,9 @@ NodeLink::NodeLink(NodePool& pool, NodeId node_id)
       estimate_(pool.estimator_.get_estimate(node_id)),
       direct_(make_connection(pool.runtime_.network, direct_,
                               [this](const Error&) { handle_close(); })),
+      prober_(pool.runtime_.loop, direct_.dialer, *pool.handshake_budget_,
+              {[this](Message&& message) { handle_standby_message(message); },
+               [this] { standby_digest_ = make_initial_digest(); }, [this] { handle_switch(); }}),
       threaded_(make_connection(pool.runtime_.threaded_network != nullptr
                                     ? *pool.runtime_.threaded_network
                                     : pool.runtime_.network,
@@ -67,7 +80,9 @@ void NodeLink::set_address(const std::string& address) {
   direct_.dialer.set_address(address);
   threaded_.dialer.set_address(address);
   address_hash_ = hash_address(address);
-  reset_directory_digest(direct_);
+  direct_.directory_digest = make_initial_digest();
+  direct_silence_start_time_.reset();
+  prober_.close_standby();
   reset_threaded_state();
 }
 
@@ -84,7 +99,7 @@ NodeConnection& NodeLink::select_connection() {
 }
 
 void NodeLink::reset_threaded_state() {
-  reset_directory_digest(threaded_);
+  threaded_.directory_digest = make_initial_digest();
   is_threaded_usable_ = false;
   threaded_silence_start_time_.reset();
   threaded_timer_.cancel();
@@ -162,14 +177,23 @@ NodeHealth NodeLink::poll_health() {
     // Reads avoid a stalled device, so only a probe shows its recovery.
     const bool is_stalled = !is_slow && device_delay_ > kMinLateResponseDelay &&
                             now - device_delay_time_ > kFastSamplingInterval;
-    send_probe(now, is_stalled ? kFastSamplingInterval : kUnusedSamplingInterval);
+    is_stalled ? send_probe(now, kFastSamplingInterval)
+               : sample_round_trip(now, kUnusedSamplingInterval);
   }
-  return {is_suspect(), is_slow, device_delay_, estimate_.round_trip,
-          static_cast<uint32_t>(exchanges_.size())};
+  const bool is_heard_since_suspicion =
+      suspicion_time_ != Instant::min() && heard_time_ > suspicion_time_;
+  return {.is_suspect = is_suspect(),
+          .is_slow = is_slow,
+          .device_delay = device_delay_,
+          .round_trip = estimate_.round_trip,
+          .exchange_count = static_cast<uint32_t>(exchanges_.size()),
+          .is_silent = is_suspect() ? !is_heard_since_suspicion : probe_step_ > 1,
+          .suspicion_time = suspicion_time_};
 }
 
 void NodeLink::send_due_probe() {
-  send_probe(pool_.get_time(), estimate_.is_slow() ? kUnusedSamplingInterval : kSamplingInterval);
+  sample_round_trip(pool_.get_time(),
+                    estimate_.is_slow() ? kUnusedSamplingInterval : kSamplingInterval);
 }
 
 void NodeLink::send_keepalive() {
@@ -191,12 +215,15 @@ void NodeLink::send_probe(Instant now, Duration min_interval, bool has_padding) 
     return;
   }
   probe_time_ = now;
-  const auto token = static_cast<uint64_t>(now.time_since_epoch().count());
+  const uint64_t token = static_cast<uint64_t>(now.time_since_epoch().count()) |
+                         (now == periodic_probe_time_ ? kPeriodicTokenFlag : 0);
   is_probe_pending_ =
       has_padding || needs_padding()
           ? send_message(direct_, Echo{token, Buffer::allocate_zeroed(kPaddingBytes)})
           : send_message(direct_, pool_.contention_.make_ping(token, now));
 }
+
+void NodeLink::start_probing() { prober_.start_probing(get_typical_timeout() / 3); }
 
 // Shows whether the client can hear any node.
 void NodeLink::probe_reference_node() {
@@ -216,6 +243,18 @@ bool NodeLink::send_request(NodeConnection& connection, const Message& message) 
   return send_message(connection, message);
 }
 
+// After a suspicion, more samples soon show whether it was a pause or the link has jitter.
+void NodeLink::sample_round_trip(Instant now, Duration interval) {
+  if (now - kFastSamplingDuration < suspicion_time_ && !estimate_.is_slow()) {
+    interval = std::min(interval, kFastSamplingInterval);
+  }
+  if (now - interval >= periodic_probe_time_ &&
+      (!is_probe_pending_ || now - probe_time_ >= kSamplingInterval)) {
+    periodic_probe_time_ = now;
+    send_probe(now);
+  }
+}
+
 bool NodeLink::send_message(NodeConnection& connection, const Message& message) {
   const bool is_threaded = &connection == &threaded_;
   if (connection.dialer.get_queued_bytes() > kMaxQueuedBytes || !connection.dialer.send(message)) {
@@ -227,7 +266,12 @@ bool NodeLink::send_message(NodeConnection& connection, const Message& message) 
   if (!std::exchange(is_reply_due_, true)) {
     silence_start_time_ = pool_.get_time();
   }
-  if (is_threaded && !threaded_silence_start_time_) {
+  if (!is_threaded) {
+    direct_silence_start_time_ = direct_silence_start_time_.value_or(pool_.get_time());
+    if (is_suspect()) {
+      start_probing();
+    }
+  } else if (!threaded_silence_start_time_) {
     threaded_silence_start_time_ = pool_.get_time();
     if (!threaded_timer_.is_pending() || is_threaded_pinged_) {
       schedule_threaded_check(get_probe_delay(), /*is_pinged=*/false);
@@ -243,8 +287,12 @@ void NodeLink::handle_message(NodeConnection& connection, Message&& message) {
   if (&connection == &threaded_) {
     is_threaded_usable_ = true;
     threaded_silence_start_time_.reset();
+  } else {
+    direct_silence_start_time_.reset();
+    prober_.stop_probing();
   }
-  const Instant now = pool_.last_message_time_ = silence_start_time_ = pool_.get_time();
+  const Instant now = pool_.last_message_time_ = heard_time_ = silence_start_time_ =
+      pool_.get_time();
   is_reply_due_ = false;
   if (probe_step_ != 0) {
     schedule_silence_check(get_probe_delay());
@@ -266,10 +314,11 @@ void NodeLink::handle_message(NodeConnection& connection, Message&& message) {
       }
     }
     if constexpr (std::same_as<Body, ControlFrame>) {
-      record_directory_digest(connection, message);
+      record_directory_digest(connection.directory_digest, message);
     } else if constexpr (requires { body.token; }) {
       handle_probe_reply(body.token);
     } else if constexpr (requires { body.request_id; }) {
+      prober_.record_progress();
       const uint64_t id = (body.request_id & ~kDeferrableRequestFlag) >> Exchange::kTagBits;
       if (const auto entry = exchanges_.find(id); entry != exchanges_.end()) {
         entry->second->observer_.handle_reply(static_cast<uint16_t>(body.request_id),
@@ -280,24 +329,23 @@ void NodeLink::handle_message(NodeConnection& connection, Message&& message) {
   std::visit(handle_body, message);
 }
 
-void NodeLink::record_directory_digest(NodeConnection& connection, const Message& message) const {
+void NodeLink::record_directory_digest(SharedDigest& digest, const Message& message) const {
   const auto parsed = parse_control_frame<proto::DiscoveryMessage>(message);
   if (parsed && parsed->has_directory_digest()) {
     const auto& hashes = parsed->directory_digest().address_hashes();
-    connection.directory_digest = std::make_shared<DirectoryDigest>(
+    digest = std::make_shared<DirectoryDigest>(
         DirectoryDigest{estimate_.node_id, {hashes.begin(), hashes.end()}});
   }
 }
 
-void NodeLink::reset_directory_digest(NodeConnection& connection) const {
-  connection.directory_digest = std::make_shared<DirectoryDigest>(
+SharedDigest NodeLink::make_initial_digest() const {
+  return std::make_shared<DirectoryDigest>(
       DirectoryDigest{.node_id = estimate_.node_id, .dialed_address_hash = address_hash_});
 }
 
 void NodeLink::handle_probe_reply(uint64_t token) {
   const Instant now = pool_.get_time();
-  const Instant send_time{Duration(static_cast<int64_t>(token))};
-  is_probe_pending_ &= send_time != probe_time_;
+  const Instant send_time = get_send_time(token);
   if (send_time <= now) {
     answered_probe_time_ = std::max(answered_probe_time_, send_time);
   }
@@ -308,14 +356,16 @@ void NodeLink::handle_probe_reply(uint64_t token) {
       now - std::max(send_time,
                      pool_.runtime_.loop.get_stall_detector().get_earliest_arrival_time(now)) >
       kSlowPeriod;
+  is_probe_pending_ &= send_time != probe_time_;
+  record_round_trip(token);
   if (send_time <= now && send_time >= estimate_.sample_time && !was_client_paused) {
     const bool is_prompt = now - send_time <= get_probe_timeout();
-    pool_.estimator_.record_sample(estimate_.node_id, now, now - send_time);
+    const Duration delay = now - send_time;
+    const bool has_needed_pings = !is_suspect() && delay > get_typical_timeout() * 2 / 3 &&
+                                  delay > kOutlierRatio * estimate_.round_trip;
+    pool_.estimator_.record_sample(estimate_.node_id, now,
+                                   std::max(delay, has_needed_pings ? kRepairedLossDelay : 0ns));
     if (is_suspect() && is_prompt) {
-      if (now - 2 * kSlowPeriod < suspicion_time_) {
-        count_rare_path<"client.false_suspicion">();
-        pool_.estimator_.record_false_timeout(estimate_.node_id, now);
-      }
       set_down(false);
     }
   }
@@ -324,8 +374,53 @@ void NodeLink::handle_probe_reply(uint64_t token) {
   }
 }
 
+// A pause is one sample among the periodic ones, so only several in a second lengthen the timeout.
+// A delay that the load explains must not outlast the load.
+void NodeLink::record_round_trip(uint64_t token) {
+  const Instant now = pool_.get_time();
+  const bool has_caused_suspicion = get_send_time(token) < suspicion_time_;
+  if (((token & kPeriodicTokenFlag) == 0 && !has_caused_suspicion) || get_send_time(token) > now) {
+    return;
+  }
+  const Duration round_trip =
+      pool_.runtime_.loop.get_stall_detector().get_earliest_arrival_time(now) -
+      get_send_time(token);
+  round_trip_tail_.record_sample(now, 2 * round_trip > get_typical_timeout() ? round_trip : 0ns);
+}
+
+// A probe that a switch has left behind still counts, or a lossy node would never be slow.
+void NodeLink::handle_standby_message(const Message& message) {
+  const auto* pong = std::get_if<Pong>(&message);
+  const auto* echo = std::get_if<Echo>(&message);
+  if (pong != nullptr || echo != nullptr) {
+    const uint64_t token = pong != nullptr ? pong->token : echo->token;
+    record_round_trip(token);
+    if (const Instant now = pool_.get_time(); get_send_time(token) <= now) {
+      pool_.estimator_.record_sample(estimate_.node_id, now, now - get_send_time(token));
+    }
+  } else if (std::holds_alternative<ControlFrame>(message)) {
+    record_directory_digest(standby_digest_, message);
+  }
+}
+
+void NodeLink::handle_switch() {
+  const Instant now = pool_.get_time();
+  std::swap(direct_.directory_digest, standby_digest_);
+  is_reply_due_ = is_probe_pending_ = false;
+  direct_silence_start_time_.reset();
+  pool_.last_message_time_ = heard_time_ = silence_start_time_ = now;
+  schedule_silence_check(get_probe_delay());
+  if (is_suspect()) {
+    send_probe(now);
+  }
+  notify_exchanges(/*is_connection_lost=*/true, &direct_);
+}
+
 void NodeLink::handle_close() {
-  reset_directory_digest(direct_);
+  direct_.directory_digest = make_initial_digest();
+  direct_silence_start_time_.reset();
+  suspicion_time_ = Instant::min();
+  prober_.stop_probing();
   threaded_.dialer.reset_connection();
   reset_threaded_state();
   pool_.estimator_.set_reachable(estimate_.node_id, false);
@@ -361,10 +456,12 @@ void NodeLink::check_silence() {
     notify_exchanges(/*is_connection_lost=*/false);
   } else if (probe_step_ == 0 && now < silence_start_time_ + get_probe_delay()) {
     schedule_silence_check(silence_start_time_ + get_probe_delay() - now);
+    check_direct_silence();
   } else if (probe_step_ == 0) {
     first_step_time_ = now;
     schedule_silence_check(step_duration, 1);
-    send_probe(now);
+    is_probe_pending_ ? prober_.send_probe() : send_probe(now);
+    start_probing();
   } else if (probe_step_ == 1 || !is_any_node_heard) {
     schedule_silence_check(compute_backoff(2 * step_duration, probe_step_ - 1,
                                            std::max(2 * step_duration, kSamplingInterval)),
@@ -384,6 +481,18 @@ void NodeLink::check_silence() {
   }
 }
 
+// Replies on the threaded connection show that the node is alive, but not that the direct one is.
+void NodeLink::check_direct_silence() {
+  const Duration silence = pool_.get_time() - direct_silence_start_time_.value_or(pool_.get_time());
+  if (silence < get_probe_delay()) {
+    return;
+  }
+  start_probing();
+  if (silence >= get_probe_delay() + get_probe_timeout() && &select_connection() == &threaded_) {
+    notify_exchanges(/*is_connection_lost=*/true, &direct_);
+  }
+}
+
 bool NodeLink::reset_if_silent() {
   // The last probe must have had time to return, in case the client itself was paused.
   const bool is_probed = is_suspect() || probe_step_ > 2;
@@ -399,13 +508,20 @@ bool NodeLink::reset_if_silent() {
   return true;
 }
 
-// It grows with the timeout, or every write on a busy cluster's sparse links would cause a probe.
+// It grows with the load, or every write on a busy cluster's sparse links would cause a probe. It
+// does not grow with faults, because the probe is what repairs the loss of a packet.
 Duration NodeLink::get_probe_delay() const {
-  return std::max(pool_.probe_delay_ + estimate_.round_trip / 2, get_probe_timeout() * 2 / 5);
+  return std::max(pool_.probe_delay_ + estimate_.round_trip / 2, get_typical_timeout() * 2 / 5);
+}
+
+Duration NodeLink::get_typical_timeout() const {
+  return pool_.estimator_.get_timeout(estimate_, pool_.get_time(), 2 * pool_.probe_delay_);
 }
 
 Duration NodeLink::get_probe_timeout() const {
-  return pool_.estimator_.get_timeout(estimate_, pool_.get_time(), pool_.probe_delay_ * 5 / 2);
+  const Duration jitter = round_trip_tail_.get_delay(pool_.get_time()) - estimate_.round_trip;
+  return std::max(get_typical_timeout(),
+                  std::min(estimate_.round_trip + 3 * jitter, kMaxTailTimeout));
 }
 
 // Under overload a reset discards the queued requests, and adds a handshake.

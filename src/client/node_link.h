@@ -6,14 +6,17 @@
 
 #include "base/check.h"
 #include "client/node_pool.h"
-#include "wire/dialer.h"
+#include "health/delay_quantile.h"
+#include "wire/connection_prober.h"
 
 namespace steadydisk {
+
+using SharedDigest = std::shared_ptr<const DirectoryDigest>;
 
 struct NodeConnection {
   Dialer dialer;
   // It ends with its connection, because a node that is rolled back sends no further one.
-  std::shared_ptr<const DirectoryDigest> directory_digest;
+  SharedDigest directory_digest;
   size_t partial_frame_bytes = 0;  // At the last poll_frame_progress().
   Instant frame_progress_time = Instant::min();
 };
@@ -25,7 +28,9 @@ struct NodeConnection {
 //
 // While a reply is due, silence first causes a probe, then a probe of another node, and
 // then suspicion if any other node has been heard meanwhile. Each step is timed from the previous
-// one, so a client that was descheduled still gives the node time to answer.
+// one, so a client that was descheduled still gives the node time to answer. Meanwhile a
+// ConnectionProber may replace the direct connection. Only this node's round trips and the median
+// commit lengthen the steps, so no other node's faults do.
 class NodeLink {
  public:
   NodeLink(NodePool& pool, NodeId node_id);
@@ -45,6 +50,7 @@ class NodeLink {
 
   // Does nothing within `min_interval` of the previous probe, or while that may still return.
   void send_probe(Instant now, Duration min_interval = 0ns, bool has_padding = false);
+  void start_probing();
   bool needs_padding() const;
   void probe_reference_node();
   NodeConnection make_connection(Network& network, NodeConnection& connection,
@@ -53,8 +59,13 @@ class NodeLink {
   bool send_request(NodeConnection& connection, const Message& message);
   bool send_message(NodeConnection& connection, const Message& message);
   void handle_message(NodeConnection& connection, Message&& message);
-  void record_directory_digest(NodeConnection& connection, const Message& message) const;
-  void reset_directory_digest(NodeConnection& connection) const;
+  void record_directory_digest(SharedDigest& digest, const Message& message) const;
+  SharedDigest make_initial_digest() const;
+  void check_direct_silence();
+  void handle_switch();
+  void sample_round_trip(Instant now, Duration interval);
+  void record_round_trip(uint64_t token);
+  void handle_standby_message(const Message& message);
   void reset_threaded_state();
   void handle_threaded_close();
   void check_threaded_silence();
@@ -67,12 +78,17 @@ class NodeLink {
   void check_silence();
   bool reset_if_silent();
   Duration get_probe_delay() const;
+  Duration get_typical_timeout() const;
   Duration get_probe_timeout() const;
   Duration get_connection_timeout() const;
 
   NodePool& pool_;
   const NodeEstimate& estimate_;
   NodeConnection direct_;
+  ConnectionProber prober_;
+  SharedDigest standby_digest_;
+  // Set while a reply on `direct_` is due.
+  std::optional<Instant> direct_silence_start_time_;
   NodeConnection threaded_;  // It never connects in a process without network threads.
   bool is_threaded_usable_ = false;
   bool is_threaded_pinged_ = false;
@@ -85,6 +101,7 @@ class NodeLink {
   Timer silence_timer_{pool_.runtime_.loop};
   bool is_reply_due_ = false;  // Something was sent after the last message arrived.
   Instant silence_start_time_;
+  Instant heard_time_ = Instant::min();  // Of the last message.
   uint32_t probe_step_ = 0;
   Instant first_step_time_;
   Instant suspicion_time_ = Instant::min();  // When silence last made the node suspect.
@@ -95,6 +112,8 @@ class NodeLink {
   Duration device_delay_{};
   Instant device_delay_time_;
   Instant answered_probe_time_ = Instant::min();  // When the latest answered probe was sent.
+  Instant periodic_probe_time_ = Instant::min();  // Of the latest that no fault has caused.
+  RoundTripTail round_trip_tail_;
 };
 
 }  // namespace steadydisk

@@ -6,7 +6,6 @@
 #include "client/commit_stream.h"
 #include "client/fake_nodes.h"
 #include "client/node_pool.h"
-#include "simio/expected_failure.h"
 #include "simio/simulated_thread.h"
 
 namespace steadydisk {
@@ -272,7 +271,7 @@ TEST_F(SilentDirectConnectionTest, RequestLeavesItWhileTheThreadedConnectionIsBu
     requests.emplace_back(pool);
   }
   ASSERT_GT(std::ranges::count(requests, true, &Request::has_reply), 5);
-  run_expected_failure([&] { EXPECT_TRUE(requests.front().has_suspicion); });
+  EXPECT_TRUE(requests.front().has_suspicion);
 }
 
 }  // namespace

@@ -6,7 +6,10 @@
 namespace steadydisk {
 
 NodePool::NodePool(Runtime runtime, ClusterId cluster_id, Duration probe_delay)
-    : runtime_(runtime), cluster_id_(cluster_id), probe_delay_(probe_delay) {}
+    : runtime_(runtime),
+      cluster_id_(cluster_id),
+      probe_delay_(probe_delay),
+      handshake_budget_(std::make_unique<HandshakeBudget>()) {}
 
 NodePool::~NodePool() {
   // Connections must not close in hash order, which differs between two runs of a simulator seed.

@@ -15,6 +15,7 @@
 
 namespace steadydisk {
 
+class HandshakeBudget;
 class NodeLink;
 struct NodeConnection;
 
@@ -24,6 +25,10 @@ struct NodeHealth {
   Duration device_delay{};  // In the node's latest reply.
   Duration round_trip{};
   uint32_t exchange_count = 0;
+  // It has not answered a probe, though it may not be suspect yet.
+  bool is_silent = false;
+  // When silence made it suspect. Instant::min() if its connection has failed since.
+  Instant suspicion_time = Instant::min();
 };
 
 // A client's connections to the nodes, and its failure detector. A node is suspect from the moment
@@ -33,8 +38,8 @@ struct NodeHealth {
 class NodePool {
  public:
   // A node with an unanswered request is probed after `probe_delay` of silence, and becomes suspect
-  // after 2.5 times as much more. Both grow with the round trip and with false suspicions. The
-  // default suits the manager, whose commands are not urgent.
+  // after twice as much more. Both grow with the load and that node's round trips. The default
+  // suits the manager, whose commands are not urgent.
   NodePool(Runtime runtime, ClusterId cluster_id, Duration probe_delay = 20ms);
   ~NodePool();
 
@@ -90,6 +95,7 @@ class NodePool {
   Instant slow_nodes_expiry_time_;
   ContentionSignal contention_;
   TicketTable tickets_;
+  std::unique_ptr<HandshakeBudget> handshake_budget_;
   absl::flat_hash_map<NodeId, std::string> addresses_;
   absl::flat_hash_map<NodeId, std::unique_ptr<NodeLink>> links_;
   uint64_t next_exchange_id_ = 1;
@@ -105,7 +111,8 @@ class Exchange {
    public:
     // `message` is a CommitReply, ReadReply or Rejection.
     virtual void handle_reply(uint16_t tag, Message&& message) = 0;
-    // The node has become suspect. Unless `is_connection_lost`, replies may still arrive.
+    // The node has become suspect, or the connection has failed or been replaced. Unless
+    // `is_connection_lost`, replies may still arrive.
     virtual void handle_suspicion(bool is_connection_lost) = 0;
 
    protected:

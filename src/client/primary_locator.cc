@@ -30,7 +30,7 @@ Member PrimaryLocator::get_likely_primary() const {
 }
 
 std::optional<Member> PrimaryLocator::select_target() {
-  if (target_ && !pool_.poll_health(target_->node_id).is_suspect) {
+  if (target_ && (!is_target_suspect() || should_delay_takeover())) {
     return target_;
   }
   std::optional<Member> candidate = find_best_candidate();
@@ -42,6 +42,19 @@ std::optional<Member> PrimaryLocator::select_target() {
     target_ = candidate;
   }
   return candidate;
+}
+
+bool PrimaryLocator::should_delay_takeover() {
+  // It is bounded, because the two may be silent only toward this client.
+  constexpr Duration kMaxTakeoverDelay = 19ms;
+  if (!target_) {
+    return false;
+  }
+  const NodeHealth health = pool_.poll_health(target_->node_id);
+  return health.is_suspect && pool_.get_time() - kMaxTakeoverDelay < health.suspicion_time &&
+         (!health.is_silent || std::ranges::any_of(membership_.voters, [&](const Member& voter) {
+           return voter != target_ && pool_.poll_health(voter.node_id).is_silent;
+         }));
 }
 
 bool PrimaryLocator::has_alternative() {
@@ -85,6 +98,7 @@ bool PrimaryLocator::leave_slow_target() {
 void PrimaryLocator::record_commit(const CommitReply& reply) {
   term_ = std::max({term_, reply.position.term, reply.secured_position.term});
   failed_member_ids_.clear();
+  first_timeout_time_.reset();
   if (reply.membership) {
     adopt_membership(*reply.membership);
   }
@@ -104,14 +118,48 @@ void PrimaryLocator::record_rejection(const Rejection& rejection, Term replaced_
                               !pool_.poll_health(hint.node_id).is_suspect;
   // A failed election can raise the term too, so only the first contact is retried unconditionally.
   if (replaced_term != 0 && (!was_term_outdated || hint.id == 0 || hint == target_)) {
-    record_failure();
+    // Without a hint, the target's election has not ended in time.
+    hint.id == 0 ? record_timeout() : record_failure();
   }
   if (is_hint_usable) {
     target_ = hint;
   }
 }
 
+// True if one is suspect, and each of the rest is slow or erratic, unlike the target. Voters that
+// are merely slow can still elect one of themselves.
+bool PrimaryLocator::are_other_voters_impaired() {
+  constexpr Duration kRecentSuspicionAge = 5s;
+  bool has_suspect = false;
+  for (const Member& voter : membership_.list_all_voters()) {
+    const NodeHealth health = pool_.poll_health(voter.node_id);
+    const bool is_unusable = health.is_suspect || health.is_slow;
+    const bool is_erratic =
+        health.is_silent || pool_.get_time() - kRecentSuspicionAge < health.suspicion_time;
+    if (voter == target_ ? is_unusable : !is_unusable && !is_erratic) {
+      return false;
+    }
+    has_suspect |= health.is_suspect;
+  }
+  return has_suspect;
+}
+
+// The target then waits for an impaired voter. A takeover would discard that voter's progress, and
+// wait for it three times more. The wait is bounded, because the target may be at fault after all.
+void PrimaryLocator::record_timeout() {
+  constexpr Duration kMaxImpairedVoterWait = 10s;
+  const Instant now = pool_.get_time();
+  first_timeout_time_ = first_timeout_time_.value_or(now);
+  if (target_ && now - *first_timeout_time_ < kMaxImpairedVoterWait &&
+      contains_member(membership_.voters, target_->id) && are_other_voters_impaired()) {
+    count_rare_path<"client.impaired_voter_awaited">();
+  } else {
+    record_failure();
+  }
+}
+
 void PrimaryLocator::record_failure() {
+  first_timeout_time_.reset();
   if (target_ && !has_failed(target_->id)) {
     failed_member_ids_.push_back(target_->id);
   }

@@ -33,8 +33,13 @@ class PrimaryLocator {
     term_ = term;
     target_ = member;
   }
-  // Keeps the target unless it has failed or is suspect. Empty if every member is suspect.
+  // Keeps the target unless it has failed, or is suspect and should_delay_takeover() is false.
+  // Empty if every member is suspect.
   std::optional<Member> select_target();
+  bool is_target_suspect() { return target_ && pool_.poll_health(target_->node_id).is_suspect; }
+  // True shortly after the target has become suspect, if it has answered since, or if a second
+  // voter is silent. No election could then finish, and it would run just as the two return.
+  bool should_delay_takeover();
   // True if a member other than the target is not suspect.
   bool has_alternative();
   // Drops the target, so that another voter takes over, if its node is slow and another's is not,
@@ -45,12 +50,15 @@ class PrimaryLocator {
   void record_commit(const CommitReply& reply);
   // The target has refused a request that named `replaced_term`, for a reason of its own.
   void record_rejection(const Rejection& rejection, Term replaced_term);
-  // The target has not answered.
+  // The target has committed nothing for too long.
+  void record_timeout();
+  // The target has not answered, or must be left.
   void record_failure();
 
  private:
   std::optional<Member> find_best_candidate();
   bool has_faster_successor(const NodeHealth& target);
+  bool are_other_voters_impaired();
   bool has_failed(MemberId member_id) const;
 
   NodePool& pool_;
@@ -60,6 +68,7 @@ class PrimaryLocator {
   Term term_ = 0;
   std::optional<Member> target_;
   std::optional<Instant> handoff_time_;
+  std::optional<Instant> first_timeout_time_;  // Since the last commit or failure.
   // Not tried again until the other members have failed too.
   std::vector<MemberId> failed_member_ids_;
 };

@@ -13,6 +13,12 @@ class FailoverTest : public GatewayTest {
     RecordProperty("last_write_us", static_cast<int>(latency / 1us));
     return latency;
   }
+  void write_periodically(Duration duration) {
+    for (const Duration end_time = world.get_elapsed_time() + duration;
+         world.get_elapsed_time() < end_time; world.run_for(5ms)) {
+      measure_write();
+    }
+  }
 };
 
 TEST_F(FailoverTest, LeavesAKilledPrimaryWithoutATimeout) {
@@ -70,6 +76,52 @@ TEST_F(FailoverTest, AdaptsToNetworkJitterAndRecoversItsDetectionTime) {
   }
   nodes.get_process(group.primary.node_id).set_paused(true);
   EXPECT_LT(measure_write(), 5ms);
+}
+
+TEST_F(FailoverTest, PausesOfAnyNodeLengthenNoTimeout) {
+  for (int count = 0; count < 120; ++count) {
+    SimulatedProcess& primary = nodes.get_process(group.primary.node_id);
+    primary.set_paused(true);
+    world.schedule_event(20ms, [&primary] { primary.set_paused(false); });
+    EXPECT_LT(measure_write(), 4ms) << "count=" << count;
+    write_periodically(500ms);
+  }
+}
+
+TEST_F(FailoverTest, ProbeRepairsALostRequest) {
+  write_periodically(1s);
+  SimulatedNetwork::Options& options = world.get_network().get_options();
+  options.loss_probability = 1;
+  options.stall_probability = 0;
+  world.schedule_event(500us, [&options] { options.loss_probability = 0; });
+  EXPECT_LT(measure_write(), 2ms);
+  EXPECT_EQ(nodes.takeover_count, 0);
+}
+
+TEST_F(FailoverTest, ReadsSurviveBlackHolesToAllNodes) {
+  write_periodically(1s);
+  world.get_network().black_hole_connections("gateway", "");
+  const auto read = start_read(*volume, 0, 512);
+  EXPECT_TRUE(world.run_until([&] { return read->has_value(); }, 15ms));
+}
+
+TEST_F(FailoverTest, RequestsNoTakeoverWhileTwoVotersPause) {
+  write_periodically(1s);
+  for (const NodeId id : {1, 2}) {
+    nodes.get_process(id).set_paused(true);
+    world.schedule_event(15ms, [this, id] { nodes.get_process(id).set_paused(false); });
+  }
+  EXPECT_LT(measure_write(), 16ms);
+  write_periodically(1s);
+  EXPECT_EQ(nodes.takeover_count, 0);
+}
+
+TEST_F(FailoverTest, ReachesItsThirdVoterWhenCutOffFromTwo) {
+  write_periodically(1s);
+  world.get_network().set_partitioned("gateway", "node1", true);
+  world.get_network().set_partitioned("gateway", "node2", true);
+  EXPECT_LT(measure_write(), 2 * 4ms + 20ms);  // Two detections, and the delay.
+  EXPECT_EQ(group.primary.id, 3);
 }
 
 TEST_F(FailoverTest, KeepsAPrimaryThatPausesForLessThanATypicalCommit) {
@@ -132,6 +184,15 @@ TEST_F(FailoverTest, ReplacesAPrimaryThatAnswersOnlyPings) {
   };
   EXPECT_LT(measure_write(), 100ms);
   EXPECT_EQ(group.mutations.size(), 1);
+}
+
+TEST_F(FailoverTest, ReplacesAPrimaryThatAnswersOnlyPingsBesideTwoSlowVoters) {
+  nodes.device_delays = {{2, 150ms}, {3, 150ms}};
+  write_periodically(2s);
+  nodes.filter_reply = [](NodeId id, const Message& reply) {
+    return id != 1 || std::holds_alternative<Pong>(reply);
+  };
+  EXPECT_LT(measure_write(), 1500ms);
 }
 
 TEST_F(FailoverTest, MakesProgressWhenEveryCommitOutlastsTheTimeout) {

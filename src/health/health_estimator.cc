@@ -1,7 +1,8 @@
 #include "health/health_estimator.h"
 
 #include <algorithm>
-#include <cmath>
+
+#include "health/delay_quantile.h"
 
 namespace steadydisk {
 namespace {
@@ -9,10 +10,8 @@ namespace {
 constexpr int kCommitsPerSlowPeriod = 200;
 // Of a long network. Under overload even the shortest round trip queues.
 constexpr Duration kMaxBaseRoundTrip = 2ms;
-// Bounds what queueing and false timeouts each add to a timeout.
-constexpr Duration kMaxTimeoutIncrease = 500ms;
+constexpr Duration kMaxQueueingTimeout = 500ms;
 constexpr Duration kCommitLatencyHalfLife = 500ms;
-constexpr std::chrono::duration<double> kTimeoutPenaltyHalfLife = 2s;
 
 // Of an even count, the upper of the two middle values.
 template <typename Values>
@@ -112,35 +111,19 @@ void HealthEstimator::set_reachable(NodeId node_id, bool is_reachable) {
   estimates_[get_index(node_id)].is_reachable = is_reachable;
 }
 
-// An isolated false timeout costs 0.5 ms of detection time. At more than about one a second, as on
-// an overloaded machine or an erratic network, the penalty grows until the rate falls. Those of a
-// slow node say nothing about the other nodes.
-void HealthEstimator::record_false_timeout(NodeId node_id, Instant now) {
-  if (!get_estimate(node_id).is_slow()) {
-    timeout_penalty_ =
-        std::min<Duration>(get_timeout_penalty(now) * 3 / 2 + 500us, kMaxTimeoutIncrease);
-    timeout_penalty_time_ = now;
-  }
-}
-
-Duration HealthEstimator::get_timeout_penalty(Instant now) const {
-  return std::chrono::duration_cast<Duration>(
-      timeout_penalty_ * std::exp2((timeout_penalty_time_ - now) / kTimeoutPenaltyHalfLife));
-}
-
 Duration HealthEstimator::get_timeout(const NodeEstimate& estimate, Instant now,
                                       Duration minimum) const {
   // A commit that does not queue takes two round trips and a durable write.
   const Duration queueing_delay = get_commit_latency(now) - 2 * base_round_trip_ - 1ms;
   return std::max({minimum, estimate.round_trip * 3 / 2 + 1ms,
-                   std::min(8 * queueing_delay, kMaxTimeoutIncrease)}) +
-         get_timeout_penalty(now);
+                   std::min(8 * queueing_delay, kMaxQueueingTimeout)});
 }
 
 // The median moves by a fixed ratio, so the writes that one failed node delays barely raise it.
 void HealthEstimator::record_commit_latency(Instant now, Duration latency) {
-  const Duration median = get_commit_latency(now);
-  commit_latency_ = std::max<Duration>(median + (latency > median ? median : -median) / 32, 100us);
+  commit_latency_ = std::max<Duration>(
+      step_quantile(get_commit_latency(now), latency, /*rise_ratio=*/1, /*step_divisor=*/32),
+      100us);
   commit_time_ = now;
 }
 

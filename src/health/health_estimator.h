@@ -49,11 +49,10 @@ class HealthEstimator {
   // once. If `is_caused_by_load`, the sample cannot make the node slow.
   void record_sample(NodeId node_id, Instant now, Duration delay, bool is_caused_by_load = false);
   void set_reachable(NodeId node_id, bool is_reachable);
-  // The node exceeded get_timeout(), but was only delayed.
-  void record_false_timeout(NodeId node_id, Instant now);
   void record_commit_latency(Instant now, Duration latency);
 
-  // How long a live node may take to answer a ping. It is at least `minimum`.
+  // How long a live node takes to answer a ping, at its typical round trip and the present load.
+  // It is at least `minimum`.
   Duration get_timeout(const NodeEstimate& estimate, Instant now, Duration minimum) const;
   // The median of recent commits. It decays without them.
   Duration get_commit_latency(Instant now) const;
@@ -63,7 +62,6 @@ class HealthEstimator {
   absl::InlinedVector<size_t, kReferenceCount> list_reference_indexes(size_t index) const;
   // Empty if no reference has a sample.
   std::optional<DelaySignal::Thresholds> compute_thresholds(size_t index, Instant now) const;
-  Duration get_timeout_penalty(Instant now) const;
 
   Duration min_late_delay_;
   Duration slow_period_;
@@ -72,8 +70,6 @@ class HealthEstimator {
   Duration base_round_trip_{};  // The recent minimum over all nodes.
   Duration commit_latency_{};
   Instant commit_time_;
-  Duration timeout_penalty_{};
-  Instant timeout_penalty_time_;
 };
 
 }  // namespace steadydisk

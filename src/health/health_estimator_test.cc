@@ -142,13 +142,5 @@ TEST_F(HealthEstimatorTest, QueuedRoundTripsDoNotHideTheQueueingOfCommits) {
   EXPECT_LT(estimator.get_timeout(victim, now, 2500us), 4ms);
 }
 
-TEST_F(HealthEstimatorTest, FalseTimeoutsOfASlowNodeLengthenNoTimeout) {
-  sample_victim(1s, 90ms);
-  estimator.record_false_timeout(kVictimId, now);
-  EXPECT_EQ(estimator.get_timeout(estimator.get_estimate(1), now, 2500us), 2500us);
-  estimator.record_false_timeout(2, now);
-  EXPECT_EQ(estimator.get_timeout(estimator.get_estimate(1), now, 2500us), 3ms);
-}
-
 }  // namespace
 }  // namespace steadydisk

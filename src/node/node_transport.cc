@@ -5,6 +5,7 @@
 #include "control/volume_availability.h"
 #include "discovery/address_hash.h"
 #include "discovery/discovery.pb.h"
+#include "health/delay_quantile.h"
 
 namespace steadydisk {
 namespace {
@@ -19,6 +20,10 @@ constexpr Duration kSpacePollInterval = 100ms;
 constexpr Duration kHelloTimeout = 10s;
 constexpr Duration kMaxBulkOpenDelay = 3s;
 constexpr Duration kSilentLinkTimeout = 3s;
+constexpr Duration kMinReplyDelay = 100us;
+constexpr Duration kMaxReplyDelay = 500ms;
+// After a switch of connections. Later ones are lost, which their senders notice by themselves.
+constexpr size_t kMaxResentMessageCount = 32;
 // An acknowledgement is not piggybacked behind a large entry, or on a link that may be broken.
 constexpr size_t kMaxPiggybackQueuedBytes = 96 << 10;
 constexpr Duration kMaxPiggybackReplyAge = 2ms;
@@ -26,6 +31,23 @@ constexpr Duration kMaxPiggybackReplyAge = 2ms;
 bool has_device_fault(const StoreStatistics& statistics) {
   return statistics.is_device_unreadable ||
          1s * statistics.write_stall_seconds >= kUnavailabilityDelay;
+}
+
+// The requests that a write or a fill can wait for, and that a live member answers.
+bool is_reply_awaited(const Message& message) {
+  if (const auto* append = std::get_if<SpareAppend>(&message)) {
+    return append->entry.has_value();
+  }
+  return std::holds_alternative<AppendRequest>(message) ||
+         std::holds_alternative<InstallRequest>(message) ||
+         std::holds_alternative<PreVoteRequest>(message) ||
+         std::holds_alternative<VoteRequest>(message) ||
+         std::holds_alternative<FetchRequest>(message);
+}
+
+Duration step_reply_delay(Duration estimate, Duration sample, int rise_ratio, int step_divisor) {
+  return std::clamp(step_quantile(estimate, sample, rise_ratio, step_divisor), kMinReplyDelay,
+                    kMaxReplyDelay);
 }
 
 }  // namespace
@@ -162,6 +184,9 @@ void NodeTransport::close_unused_link(NodeId node_id) {
       peer != nullptr && peer->request_count == 0 && peer->foreground.dialer) {
     peer->foreground.dialer->reset_connection();
     handle_connection_loss(peer->foreground);
+    if (peer->foreground.prober) {
+      peer->foreground.prober->close_standby();
+    }
   }
 }
 
@@ -234,9 +259,74 @@ bool NodeTransport::piggyback_reply(NodeId node_id, const Message& message) {
   return link.dialer->send(message);
 }
 
-void NodeTransport::record_reply(Link& link) const {
+void NodeTransport::record_reply(Link& link) {
   link.unanswered_since.reset();
   link.last_reply_time = runtime_.loop.get_time();
+  if (link.reply_due_time) {
+    const Duration delay = link.last_reply_time - *link.reply_due_time;
+    median_reply_delay_ =
+        step_reply_delay(median_reply_delay_, delay, /*rise_ratio=*/1, /*step_divisor=*/8);
+    link.reply_delay = step_reply_delay(std::max(link.reply_delay, median_reply_delay_), delay,
+                                        /*rise_ratio=*/9, /*step_divisor=*/64);
+    end_reply_wait(link);
+  }
+}
+
+void NodeTransport::await_reply(Link& link) {
+  if (!link.reply_due_time) {
+    link.reply_due_time = runtime_.loop.get_time();
+    link.probe_timer->start(get_probe_delay(link), [this, &link] { probe_link(link); });
+  } else if (!link.probe_timer->is_pending()) {
+    link.prober->start_probing(get_probe_delay(link) * 2 / 3);
+  }
+}
+
+void NodeTransport::end_reply_wait(Link& link) {
+  link.reply_due_time.reset();
+  link.unanswered_messages.clear();
+  link.probe_timer->cancel();
+  if (link.prober) {
+    link.prober->stop_probing();
+  }
+}
+
+Duration NodeTransport::get_probe_delay(const Link& link) const {
+  return std::max({link.min_probe_delay, link.reply_delay * 3 / 2, 2 * median_reply_delay_});
+}
+
+void NodeTransport::probe_link(Link& link) {
+  if (!link.prober) {
+    link.prober = std::make_unique<ConnectionProber>(
+        runtime_.loop, *link.dialer, handshake_budget_,
+        ConnectionProber::Handlers{[this, &link](Message&& message) {
+                                     handle_link_message(link.standby_space, std::move(message));
+                                   },
+                                   [&link] { link.standby_space = {}; },
+                                   [this, &link] { handle_link_switch(link); }});
+  }
+  count_rare_path<"node.link_probed">();
+  link.prober->send_probe();
+  link.prober->start_probing(get_probe_delay(link) * 2 / 3);
+}
+
+// Members tolerate duplicates, and would otherwise repeat a request only after 30 ms or more.
+void NodeTransport::handle_link_switch(Link& link) {
+  const SpaceNotice former_space = link.peer_space;
+  const std::vector<Message> messages = std::move(link.unanswered_messages);
+  record_reply(link);  // Otherwise the delays would never follow a link that is only slow.
+  handle_connection_loss(link);
+  link.peer_space = std::exchange(link.standby_space, former_space);
+  for (const Message& message : messages) {
+    send_on_link(&link, message);
+  }
+}
+
+void NodeTransport::handle_link_message(SpaceNotice& space, Message&& message) {
+  if (const auto* notice = std::get_if<SpaceNotice>(&message)) {
+    space = *notice;
+  } else if (!ConnectionProber::is_probe_reply(message)) {
+    deliver_message(0, std::move(message));
+  }
 }
 
 bool NodeTransport::has_send_capacity(NodeId node_id) const {
@@ -294,10 +384,11 @@ void NodeTransport::handle_connection_loss(Link& link) {
   link.unanswered_since.reset();
   link.last_acknowledgement_time = Instant::min();
   link.peer_space = {};
+  end_reply_wait(link);
   link.notices->handle_connection_loss();
 }
 
-bool NodeTransport::send_on_link(Link* link, const Message& message) const {
+bool NodeTransport::send_on_link(Link* link, const Message& message) {
   if (link == nullptr) {
     return false;
   }
@@ -308,6 +399,12 @@ bool NodeTransport::send_on_link(Link* link, const Message& message) const {
   link->notices->piggyback_notices();
   if (!link->unanswered_since) {
     link->unanswered_since = runtime_.loop.get_time();
+  }
+  if (is_reply_awaited(message)) {
+    await_reply(*link);
+  }
+  if (link->reply_due_time && link->unanswered_messages.size() < kMaxResentMessageCount) {
+    link->unanswered_messages.push_back(message);
   }
   return true;
 }
@@ -330,16 +427,16 @@ void NodeTransport::create_dialer(Link& link, const std::string& address) {
     if (std::holds_alternative<AppendReply>(message)) {
       link.last_acknowledgement_time = link.last_reply_time;
     }
-    if (const auto* notice = std::get_if<SpaceNotice>(&message)) {
-      link.peer_space = *notice;
-    } else {
-      deliver_message(0, std::move(message));
+    if (link.prober && !std::holds_alternative<Pong>(message)) {
+      link.prober->record_progress();
     }
+    handle_link_message(link.peer_space, std::move(message));
   };
   const auto handle_close = [&link](const Error&) { handle_connection_loss(link); };
   link.dialer.emplace(runtime_, Hello{identity_.cluster_id, identity_.node_id},
                       Channel::Handlers{handle_message, handle_close});
   link.dialer->set_address(address);
+  link.probe_timer.emplace(runtime_.loop);
   if (!advertised_address_.empty()) {
     proto::DiscoveryMessage introduction;
     introduction.set_sender_address(advertised_address_);

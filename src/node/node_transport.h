@@ -6,19 +6,21 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "access/node_policy.h"
 #include "io/throttled_warning.h"
 #include "node/node_identity.h"
 #include "replication/member/commit_notice_queue.h"
 #include "replication/member/node_context.h"
-#include "wire/dialer.h"
+#include "wire/connection_prober.h"
 
 namespace steadydisk {
 
 // A node's data connections. Requests leave on connections that the node dials, and replies on the
 // accepted connection that carried the request. An AppendReply may instead be piggybacked on
-// requests that are about to leave for the same node.
+// requests that are about to leave for the same node. A connection that owes a reply for unusually
+// long is probed, and may be replaced.
 class NodeTransport final : public Transport {
  public:
   // `on_message` receives channel 0 for a message on a dialed connection. `identity` and `store`
@@ -71,13 +73,21 @@ class NodeTransport final : public Transport {
     Instant last_reply_time = Instant::min();
     Instant last_acknowledgement_time = Instant::min();
     SpaceNotice peer_space;
+    // The 90th percentile of the time from a request on a quiet link to the next message.
+    Duration reply_delay{};
+    Duration min_probe_delay{};
+    std::optional<Instant> reply_due_time;     // Of the first request since the last message.
+    std::vector<Message> unanswered_messages;  // The first that were sent from then on.
+    std::optional<Timer> probe_timer;
+    std::unique_ptr<ConnectionProber> prober;  // Created by the first probe.
+    SpaceNotice standby_space;
   };
   struct Peer {
     std::string address;
     bool is_address_confirmed = false;
     uint64_t request_count = 0;
-    Link foreground;
-    Link bulk;
+    Link foreground{.min_probe_delay = 1ms};
+    Link bulk{.min_probe_delay = 50ms};
     std::unique_ptr<Timer> bulk_open_timer;
   };
   struct AcceptedChannel {
@@ -96,10 +106,16 @@ class NodeTransport final : public Transport {
   // Counts a request. Null if the peer is unknown.
   Link* prepare_link(NodeId node_id, Link Peer::*link_member);
   static void handle_connection_loss(Link& link);
-  bool send_on_link(Link* link, const Message& message) const;
+  bool send_on_link(Link* link, const Message& message);
+  Duration get_probe_delay(const Link& link) const;
+  void await_reply(Link& link);
+  static void end_reply_wait(Link& link);
+  void probe_link(Link& link);
+  void handle_link_switch(Link& link);
+  void handle_link_message(SpaceNotice& space, Message&& message);
   // Returns false if `message` must go on the connection that carried its request.
   bool piggyback_reply(NodeId node_id, const Message& message);
-  void record_reply(Link& link) const;
+  void record_reply(Link& link);
   void schedule_bulk_link(NodeId node_id, Peer& peer);
   void create_dialer(Link& link, const std::string& address);
   void deliver_message(ChannelId channel, Message&& message);
@@ -118,6 +134,8 @@ class NodeTransport final : public Transport {
   TicketKeys ticket_keys_;
   ThrottledWarning denial_warning_;
   Callback<ChannelId, Message&&> on_message_;
+  HandshakeBudget handshake_budget_;
+  Duration median_reply_delay_{};  // Over all links. It applies to those with few samples too.
   absl::btree_map<NodeId, std::unique_ptr<Peer>> peers_;
   uint64_t directory_revision_ = 0;  // Rises with each new or changed address in `peers_`.
   std::string advertised_address_;

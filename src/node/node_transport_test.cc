@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "simio/simulated_network.h"
 #include "store/store_fixture.h"
 
 namespace steadydisk {
@@ -30,6 +31,11 @@ class NodeTransportTest : public StoreFixture {
     primary_.send_to_peer(kBackupId, AppendRequest{});
     ASSERT_TRUE(world.run_until([&] { return routes.size() > reply_count; }, 1s));
   }
+  Duration measure_append() {
+    const Duration start_time = world.get_elapsed_time();
+    exchange_append(std::nullopt);
+    return world.get_elapsed_time() - start_time;
+  }
   void confirm_backup_link() {
     has_pong_ = false;
     backup_.send_to_peer(kPrimaryId, Ping{});
@@ -43,6 +49,7 @@ class NodeTransportTest : public StoreFixture {
   void close_backup_connections() { backup_.close_accepted_channels(); }
 
   std::vector<Route> routes;
+  size_t ping_count = 0;  // That the backup has received.
   std::vector<MemberId> notified_member_ids;
 
  private:
@@ -55,6 +62,10 @@ class NodeTransportTest : public StoreFixture {
   }
   void handle_backup_message(ChannelId channel, const Message& message) {
     has_pong_ |= std::holds_alternative<Pong>(message);
+    if (const auto* ping = std::get_if<Ping>(&message)) {
+      ++ping_count;
+      backup_.send_reply(channel, Pong{ping->token});
+    }
     const auto* request = std::get_if<AppendRequest>(&message);
     if (request != nullptr && !request->needs_reply) {
       notified_member_ids.push_back(request->header.receiver_id);
@@ -130,6 +141,44 @@ TEST_F(NodeTransportTest, RepeatsANoticeThatItsConnectionHasLost) {
   EXPECT_THAT(notified_member_ids, ElementsAre());
   world.run_for(10s);
   EXPECT_THAT(notified_member_ids, ElementsAre(7));
+}
+
+TEST_F(NodeTransportTest, PromptReplyCostsNoProbe) {
+  for (int count = 0; count < 100; ++count) {
+    exchange_append(std::nullopt);
+    world.run_for(10ms);
+  }
+  EXPECT_EQ(ping_count, 0);
+  EXPECT_EQ(world.get_network().get_connect_count(), 1);
+}
+
+TEST_F(NodeTransportTest, ProbeRepairsALostAppend) {
+  exchange_append(std::nullopt);
+  SimulatedNetwork::Options& options = world.get_network().get_options();
+  options.loss_probability = 1;
+  options.stall_probability = 0;
+  world.schedule_event(500us, [&options] { options.loss_probability = 0; });
+  EXPECT_LT(measure_append(), 2ms);
+}
+
+TEST_F(NodeTransportTest, AppendIsRepeatedOnANewConnectionAfterABlackHole) {
+  exchange_append(std::nullopt);
+  world.get_network().black_hole_connections("primary", "backup");
+  EXPECT_LT(measure_append(), 10ms);
+  EXPECT_LT(measure_append(), 1ms);
+}
+
+TEST_F(NodeTransportTest, ProbeDelayFollowsTheRoundTrip) {
+  world.get_network().get_options().latency = {4ms, 6ms};
+  for (int count = 0; count < 100; ++count) {
+    exchange_append(std::nullopt);
+  }
+  world.run_for(1s);
+  ping_count = 0;
+  for (int count = 0; count < 100; ++count) {
+    exchange_append(std::nullopt);
+  }
+  EXPECT_EQ(ping_count, 0);
 }
 
 using TicketLimitTest = StoreFixture;

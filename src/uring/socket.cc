@@ -24,6 +24,10 @@ namespace {
 constexpr int kKeepAliveIntervalSeconds = 5;
 constexpr int kKeepAliveProbeCount = 4;
 constexpr int kUserTimeoutMilliseconds = 30'000;
+// TCP_RTO_MIN_US. A kernel before Linux 6.15 refuses it, and keeps 200 ms.
+constexpr int kMinRetransmissionTimeoutOption = 45;
+// Above the 40 ms for which a peer delays an acknowledgement.
+constexpr int kMinRetransmissionTimeoutMicroseconds = 50'000;
 // A Unix socket's buffer does not grow by itself, and each refill costs the reader a wake-up.
 constexpr int kUnixSendBufferBytes = 1 << 20;
 // An io_uring worker copies a larger payload or reply, which would stall the loop for up to 0.5 ms
@@ -38,6 +42,7 @@ void set_tcp_options(int descriptor, const EventLoopOptions& options) {
     setsockopt(descriptor, level, name, &value, sizeof(value));
   };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(IPPROTO_TCP, kMinRetransmissionTimeoutOption, kMinRetransmissionTimeoutMicroseconds);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(options.keep_alive_idle_time.count()));
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);

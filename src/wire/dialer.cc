@@ -1,6 +1,7 @@
 #include "wire/dialer.h"
 
 #include "base/backoff.h"
+#include "base/check.h"
 
 namespace steadydisk {
 namespace {
@@ -14,6 +15,13 @@ constexpr Duration kStableConnectionAge = 1s;
 
 Dialer::Dialer(Runtime runtime, Hello hello, Channel::Handlers handlers, const TicketTable* tickets)
     : runtime_(runtime), hello_(hello), handlers_(std::move(handlers)), tickets_(tickets) {}
+
+Dialer::Dialer(Dialer& other, Channel::Handlers handlers)
+    : Dialer(other.runtime_, other.hello_, std::move(handlers), other.tickets_) {
+  introduction_ = other.introduction_;
+  partner_ = &other;
+  other.partner_ = this;
+}
 
 Dialer::~Dialer() = default;
 
@@ -65,15 +73,31 @@ void Dialer::reset_connection() {
   next_connect_time_ = Instant::min();
 }
 
+void Dialer::swap_connection(Dialer& other) {
+  STEADYDISK_CHECK(partner_ == &other && address_ == other.address_, "address={} other_address={}",
+                   address_, other.address_);
+  std::swap(channel_, other.channel_);
+  std::swap(presented_revisions_, other.presented_revisions_);
+  std::swap(connect_time_, other.connect_time_);
+  std::swap(has_received_message_, other.has_received_message_);
+  std::swap(prefetch_list_, other.prefetch_list_);
+  is_swapped_ = other.is_swapped_ = !is_swapped_;
+}
+
 void Dialer::open_channel() {
+  has_received_message_ = false;
   connect_time_ = runtime_.loop.get_time();
   presented_revisions_.clear();
   prefetch_list_.reset();
   channel_ = std::make_unique<Channel>(
       runtime_.network.connect(address_),
       Channel::Handlers{
-          .on_message = [this](Message&& message) { handle_message(std::move(message)); },
-          .on_close = [this](const Error& error) { handle_close(error); }},
+          .on_message =
+              [this, was_swapped = is_swapped_](Message&& message) {
+                get_owner(was_swapped).handle_message(std::move(message));
+              },
+          .on_close = [this, was_swapped = is_swapped_](
+                          const Error& error) { get_owner(was_swapped).handle_close(error); }},
       runtime_.versions);
   channel_->send(hello_);
   if (introduction_) {
@@ -84,6 +108,7 @@ void Dialer::open_channel() {
 // A node answers only after it has checked the cluster_id in `hello_`.
 void Dialer::handle_message(Message&& message) {
   failure_count_ = 0;
+  has_received_message_ = true;
   if (PrefetchList* list = prefetch_list_ ? nullptr : channel_->get_prefetch_list()) {
     prefetch_list_ = *list;
     list->add_object(*this);

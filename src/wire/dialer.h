@@ -18,13 +18,21 @@ class Dialer {
   // `tickets` may be null, and otherwise outlives the dialer.
   Dialer(Runtime runtime, Hello hello, Channel::Handlers handlers,
          const TicketTable* tickets = nullptr);
+  // The partner of `other` in swap_connection(), with its hello, introduction and tickets, but no
+  // address. The two must be destroyed together.
+  Dialer(Dialer& other, Channel::Handlers handlers);
   ~Dialer();
 
   // Each later connection carries `message` directly after the hello.
   void set_introduction(Message message) { introduction_ = std::move(message); }
   // A different address closes the connection and clears the delay.
   void set_address(const std::string& address);
+  const std::string& get_address() const { return address_; }
 
+  // Also while it is connecting.
+  bool is_open() const { return channel_ != nullptr; }
+  // On the present connection.
+  bool has_received_message() const { return has_received_message_; }
   // Does nothing if connected. Returns false while there is no address or the delay is running.
   bool open_connection();
   // Returns false, and drops the message, if open_connection() fails.
@@ -44,8 +52,12 @@ class Dialer {
   // Closes the connection without calling on_close. The next send connects at once. Use it when a
   // peer has been silent for seconds, because TCP retransmits only rarely after a partition.
   void reset_connection();
+  // Exchanges the connections of two partners, but not their handlers. No handler may be running.
+  void swap_connection(Dialer& other);
 
  private:
+  // Of a connection that this dialer opened while `is_swapped_` was `was_swapped`.
+  Dialer& get_owner(bool was_swapped) { return was_swapped == is_swapped_ ? *this : *partner_; }
   void open_channel();
   void present_tickets(const Message& message);
   void handle_message(Message&& message);
@@ -61,6 +73,9 @@ class Dialer {
   uint32_t failure_count_ = 0;
   Instant connect_time_;
   Instant next_connect_time_ = Instant::min();
+  Dialer* partner_ = nullptr;
+  bool is_swapped_ = false;
+  bool has_received_message_ = false;
   std::unique_ptr<Channel> channel_;
   // A copy of the connection's, from its first reply on.
   std::optional<PrefetchList> prefetch_list_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <numeric>
+#include <utility>
 
 #include "replication/member/commit_notice_queue.h"
 #include "wire/dialer.h"
@@ -302,8 +303,8 @@ void EmulatedHosts::handle_peer_message(Channel* channel, const Message& message
                  [&](const Ping& ping) {
                    channel->send(Pong{ping.token});
                    // In a real cluster a node receives as many pings as it sends. The token is a
-                   // node id.
-                   if (ping.token != 0) {
+                   // node id, except in the probe of a late reply.
+                   if (ping.token != 0 && std::in_range<NodeId>(ping.token)) {
                      get_peer(ping.token).send_request(Ping{});
                    }
                  },

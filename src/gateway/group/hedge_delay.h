@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/time.h"
+#include "health/delay_quantile.h"
 
 namespace steadydisk {
 
@@ -15,11 +15,10 @@ class HedgeDelay {
 
   Duration get_delay() const { return percentile_ * 3 / 2; }
 
-  // The steps balance when one latency in ten is above the estimate.
   void record_latency(Duration latency) {
-    const Duration step = percentile_ / 128;
-    percentile_ = std::clamp<Duration>(percentile_ + (latency > percentile_ ? 9 * step : -step),
-                                       minimum_, maximum_);
+    percentile_ =
+        std::clamp(step_quantile(percentile_, latency, /*rise_ratio=*/9, /*step_divisor=*/128),
+                   minimum_, maximum_);
   }
 
  private:

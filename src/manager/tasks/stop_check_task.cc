@@ -61,7 +61,11 @@ bool StopCheckTask::check_group(const GroupEntry& group) {
   const GroupHealth health = assess_group(state_, group);
   const auto is_remaining = [&](int index) {
     const NodeId node_id = group.record.voters(index).node_id();
-    return health.voters[index].is_current() && !state_.get_node(node_id).is_late &&
+    const NodeState& node = state_.get_node(node_id);
+    // Primaries report the lag of a copy on such a node up to 2 s later.
+    const bool is_starved =
+        node.is_slow && node.slow_cause != SlowCause::kDevice && node.slow_delay >= kSlowPeriod;
+    return health.voters[index].is_current() && !node.is_late && !is_starved &&
            !node_ids_.contains(node_id);
   };
   // Without a primary, nothing shows whether a member has missed entries.

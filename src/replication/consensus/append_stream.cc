@@ -16,6 +16,10 @@ constexpr Duration kMinProbeInterval = 30ms;
 constexpr Duration kMaxProbeInterval = 250ms;
 constexpr Duration kPauseTimeout = 250ms;
 constexpr Duration kLagTimeout = 1s;
+// An acknowledgement takes up to this many iterations of the follower's event loop.
+constexpr int kIterationsPerAcknowledgement = 4;
+constexpr Duration kMaxHostAllowance = 2s;
+constexpr Duration kHostAllowanceLifetime = 5s;
 
 }  // namespace
 
@@ -86,6 +90,7 @@ void AppendStream::handle_reply(const AppendReply& reply) {
   if (reply.stream_id != stream_id_ || reply.index > context_->log.get_last_index()) {
     return;
   }
+  record_probe_reply();
   switch (reply.status) {
     case AppendReply::Status::kDurable:
       is_paused_ = false;
@@ -131,15 +136,17 @@ void AppendStream::reset_after_restart(uint64_t nonce) {
 
 void AppendStream::handle_tick() {
   const Instant now = context_->node.get_time();
-  delay_.record_indexes(match_index_, context_->log.get_commit_index(), now);
+  delay_.record_indexes(match_index_, context_->log.get_commit_index(), now,
+                        get_host_allowance(now));
   if (is_idle_ && !is_paused_) {
     return;
   }
-  is_lagging_ = !is_idle_ && now - progress_time_ > kLagTimeout;
+  is_lagging_ = !is_idle_ && now - progress_time_ > kLagTimeout + get_host_allowance(now);
   if (now >= probe_time_) {
     is_paused_ = is_paused_ || now - progress_time_ > kPauseTimeout;
     probe_interval_ = std::min(probe_interval_ * 2, kMaxProbeInterval);
     probe_time_ = now + probe_interval_;
+    unanswered_probe_time_ = unanswered_probe_time_.value_or(now);
     send_probe();
   }
   send_entries();
@@ -175,6 +182,24 @@ void AppendStream::rewind_to(LogIndex index) {
   window_start_index_ = index;
   match_index_ = std::min(match_index_, index);
   announced_commit_index_ = 0;
+}
+
+// A probe needs no device, so a late reply shows a starved host. A gap would only add a fill to its
+// load. A follower that is silent, or whose device hangs, gets no allowance.
+void AppendStream::record_probe_reply() {
+  if (const auto probe_time = std::exchange(unanswered_probe_time_, std::nullopt)) {
+    const Instant now = context_->node.get_time();
+    const Duration allowance =
+        std::min(kIterationsPerAcknowledgement * (now - *probe_time), kMaxHostAllowance);
+    if (!is_lagging_ && allowance >= get_host_allowance(now)) {
+      host_allowance_ = allowance;
+      host_allowance_time_ = now;
+    }
+  }
+}
+
+Duration AppendStream::get_host_allowance(Instant now) const {
+  return now - host_allowance_time_ < kHostAllowanceLifetime ? host_allowance_ : 0ns;
 }
 
 void AppendStream::record_progress() {

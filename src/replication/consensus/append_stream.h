@@ -21,7 +21,8 @@ class AppendStream {
   bool awaits_update(LogIndex index) const {
     return !is_lagging_ && !is_paused_ && applied_index_ < index;
   }
-  // True once the backup has left entries unacknowledged for a second.
+  // True once the backup has left entries unacknowledged for a second, or for longer if its host
+  // answers every message late.
   bool is_lagging() const { return is_lagging_; }
   bool is_delayed() const { return delay_.is_delayed(); }
 
@@ -47,6 +48,8 @@ class AppendStream {
   void send_probe();
   void rewind_to(LogIndex index);
   void record_progress();
+  void record_probe_reply();
+  Duration get_host_allowance(Instant now) const;
 
   MemberContext* context_;
   Term term_;
@@ -70,6 +73,9 @@ class AppendStream {
   Instant progress_time_;
   Instant probe_time_;
   Duration probe_interval_{};
+  std::optional<Instant> unanswered_probe_time_;  // Of the first probe since the last reply.
+  Duration host_allowance_{};                     // Extends the timeouts of lag and of delay.
+  Instant host_allowance_time_;
   CopyDelay delay_;
 };
 

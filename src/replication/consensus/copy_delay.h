@@ -12,8 +12,10 @@ class CopyDelay {
   static constexpr Duration kMaxDelay = 1s;
 
   // Call periodically while is_measuring(), or while `durable_index` is below `commit_index`.
-  void record_indexes(LogIndex durable_index, LogIndex commit_index, Instant now) {
-    const bool is_late = is_measuring() && now - start_time_ > kMaxDelay;
+  // `allowance` adds to kMaxDelay.
+  void record_indexes(LogIndex durable_index, LogIndex commit_index, Instant now,
+                      Duration allowance = 0ns) {
+    const bool is_late = is_measuring() && now - start_time_ > kMaxDelay + allowance;
     if (durable_index < timed_index_) {
       is_delayed_ |= is_late;
       return;

@@ -19,6 +19,8 @@ constexpr std::array<std::string_view, static_cast<size_t>(Fault::kCount)> kFaul
     "one_way_partition",
     "connection_reset",
     "network_delay",
+    "packet_loss",
+    "black_holes",
     "duplication",
     "disk_hang",
     "clock_jump",

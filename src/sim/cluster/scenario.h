@@ -24,6 +24,8 @@ enum class Fault : uint8_t {
   kOneWayPartition,
   kConnectionReset,
   kNetworkDelay,
+  kPacketLoss,
+  kBlackHoles,  // Some connections deliver nothing, while new ones work.
   kDuplication,
   kDiskHang,
   kClockJump,

@@ -219,6 +219,10 @@ void FaultInjector::inject_fault(Fault fault, Host& host) {
                                         random_.draw_chance(0.5) ? "" : draw_host().get_name());
     case Fault::kNetworkDelay:
       return delay_network();
+    case Fault::kPacketLoss:
+      return lose_packets();
+    case Fault::kBlackHoles:
+      return create_black_holes(host);
     case Fault::kDuplication:
       return duplicate_messages();
     case Fault::kDiskHang:
@@ -339,6 +343,19 @@ void FaultInjector::delay_network() {
   latency.max_spike = draw_log_uniform(random_, 1ms, 300ms);
   schedule_undo(draw_fault_duration(),
                 [this, &latency] { latency = cluster_.get_scenario().network.latency; });
+}
+
+void FaultInjector::lose_packets() {
+  network_.get_options().loss_probability = draw_one_of(random_, {0.001, 0.01, 0.1});
+  schedule_undo(round_.duration / 2, [this] { network_.get_options().loss_probability = 0; });
+}
+
+// The held bytes arrive at the end, long after their senders have repeated them elsewhere.
+void FaultInjector::create_black_holes(const Host& host) {
+  const double probability = draw_one_of(random_, {0.1, 0.5, 1.0});
+  network_.black_hole_connections(host.get_name(), "", probability);
+  network_.black_hole_connections("", host.get_name(), probability);
+  schedule_undo(draw_fault_duration(), [this] { network_.heal_black_holes(); });
 }
 
 void FaultInjector::duplicate_messages() {

@@ -33,6 +33,8 @@ class FaultInjector {
   void isolate_pair(const Host& first, const Host& second, Duration duration);
   void cut_off_gateway();
   void delay_network();
+  void lose_packets();
+  void create_black_holes(const Host& host);
   void duplicate_messages();
   void hang_disk(Duration duration);
   void block_port();
