@@ -106,7 +106,7 @@ void UringEventLoop::post(Callback<> callback) {
   while (!last_posted_.compare_exchange_weak(previous, posted)) {
     posted->previous = previous;
   }
-  if (previous == nullptr) {
+  if (previous == nullptr && may_sleep_) {
     eventfd_write(wake_descriptor_, 1);
   }
   --running_post_count_;
@@ -127,7 +127,6 @@ void UringEventLoop::read_wake_descriptor() {
     if (handles_signals_ && has_termination_signal.exchange(false)) {
       stop();
     }
-    collect_posted_callbacks();
   });
   io_uring_prep_read(entry, wake_descriptor_, &wake_count_, sizeof(wake_count_), 0);
 }
@@ -146,6 +145,9 @@ void UringEventLoop::run() {
     const Instant due_time = std::min(wake_time, timers_.get_next_deadline());
     get_stall_detector().begin_iteration(due_time);
     ring_->deliver_completions();
+    if (has_posted_callbacks()) {
+      collect_posted_callbacks();
+    }
     run_callbacks(completions_);
     run_expired_timers(start_time);
     while (!deferred_.empty()) {
@@ -170,10 +172,12 @@ Instant UringEventLoop::wait_for_events() {
     ring_->submit_and_wait(0s);
     return now;
   }
+  if (has_posted_callbacks()) {
+    submit_if_needed();
+    return now;
+  }
   if (!idle_callbacks_.empty()) {
-    if (ring_->has_queued_entries() || ring_->has_pending_events()) {
-      ring_->submit_and_wait(0s);
-    }
+    submit_if_needed();
     if (!ring_->has_pending_events() && get_time() < deadline) {
       completions_.push_back(std::move(idle_callbacks_.front()));
       idle_callbacks_.pop_front();
@@ -184,14 +188,25 @@ Instant UringEventLoop::wait_for_events() {
     poll_for_events(now, deadline);
   }
   const Instant poll_end_time = get_time();
-  const bool has_events = ring_->has_pending_events();
-  if (!ring_->has_completions()) {
+  const bool has_events = ring_->has_pending_events() || has_posted_callbacks();
+  if (!has_events) {
+    // Either post() sees the flag, or this thread sees the callback.
+    may_sleep_ = true;
+    ring_->submit_and_wait(has_posted_callbacks() ? 0s : deadline - poll_end_time);
+    may_sleep_ = false;
+  } else if (!ring_->has_completions()) {
     // Pending task work can end without a completion. A sleep after it would count as busy time.
-    ring_->submit_and_wait(has_events ? 0s : deadline - poll_end_time);
+    submit_if_needed();
   }
   const Instant end_time = get_time();
   poll_policy_.record_wait(end_time - now);
   return has_events ? poll_end_time : end_time;
+}
+
+void UringEventLoop::submit_if_needed() {
+  if (ring_->has_queued_entries() || ring_->has_pending_events()) {
+    ring_->submit_and_wait(0s);
+  }
 }
 
 void UringEventLoop::poll_for_events(Instant start_time, Instant deadline) {
@@ -199,7 +214,7 @@ void UringEventLoop::poll_for_events(Instant start_time, Instant deadline) {
     ring_->submit_and_wait(0s);
   }
   Instant now = get_time();
-  while (!ring_->has_pending_events() && now < deadline &&
+  while (!ring_->has_pending_events() && !has_posted_callbacks() && now < deadline &&
          poll_policy_.should_poll(start_time, now)) {
     sched_yield();  // The thread that would produce the event may need this core.
     const Instant yield_time = std::exchange(now, get_time());

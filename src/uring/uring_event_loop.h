@@ -77,10 +77,12 @@ class UringEventLoop final : public EventLoop {
 
   // Returns when the thread stopped being idle. The kernel's receives are not idle time.
   Instant wait_for_events();
+  void submit_if_needed();
   void poll_for_events(Instant start_time, Instant deadline);
   void run_expired_timers(Instant now);
   void run_callbacks(std::vector<Callback<>>& queue);
   void read_wake_descriptor();
+  bool has_posted_callbacks() const { return last_posted_ != nullptr; }
   void collect_posted_callbacks();
 
   EventLoopOptions options_;
@@ -99,7 +101,9 @@ class UringEventLoop final : public EventLoop {
 
   int wake_descriptor_;  // An eventfd.
   uint64_t wake_count_ = 0;
-  std::atomic<PostedCallback*> last_posted_ = nullptr;
+  // Other threads use these three.
+  alignas(64) std::atomic<PostedCallback*> last_posted_ = nullptr;
+  std::atomic<bool> may_sleep_ = false;  // Otherwise the loop finds a post without the eventfd.
   std::atomic<int> running_post_count_ = 0;
 };
 

@@ -23,9 +23,9 @@ class GuestWritePermit {
 
  private:
   struct State {
-    std::atomic<bool> is_revoked = false;
-    // The alignment separates it from the reference count, which the queue's thread changes.
-    alignas(64) std::shared_mutex mutex;
+    // The alignment separates these from the reference count, which the queue's thread changes.
+    alignas(64) std::atomic<bool> is_revoked = false;
+    std::shared_mutex mutex;
     std::shared_ptr<const GuestMemory> memory;  // Guarded by `mutex`. Null once revoked.
   };
   class Sink;

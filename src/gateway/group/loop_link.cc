@@ -17,6 +17,7 @@ constexpr size_t kMaxReadBytes = size_t{64} << 20;
 Callback<std::vector<LoopEvent>> LoopLink::make_event_sender() const {
   return [mailbox = registration_.get_mailbox()](std::vector<LoopEvent> events) {
     mailbox.post([events = std::move(events)](LoopLink& link) {
+      prefetch_operations(events);
       link.release_executed_batches();
       for (const LoopEvent& event : events) {
         std::visit([&](const auto& alternative) { link.handle_event(alternative); }, event);

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/result.h"
 #include "client/commit_trace.h"
 #include "gateway/metrics/gateway_metrics.h"
@@ -99,6 +100,18 @@ struct MissingWatermark {
 using LoopCommand =
     std::variant<RemoteRead*, RemoteCommit*, std::unique_ptr<GroupUpdate>, GroupCancellation>;
 using LoopEvent = std::variant<RemoteRead*, RemoteCommit*, GroupReadiness, MissingWatermark>;
+
+// The operations of a batch are in the sender's cache. Their misses can overlap.
+template <typename Message>
+[[gnu::always_inline]] inline void prefetch_operations(const std::vector<Message>& batch) {
+  for (const Message& message : batch) {
+    if (RemoteRead* const* read = std::get_if<RemoteRead*>(&message)) {
+      prefetch_object(**read);
+    } else if (RemoteCommit* const* commit = std::get_if<RemoteCommit*>(&message)) {
+      prefetch_object(**commit);
+    }
+  }
+}
 
 // A request loop writes it after each batch of commands, and the control loop reads it.
 struct alignas(64) LoopProgress {

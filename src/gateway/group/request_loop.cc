@@ -44,6 +44,7 @@ RequestLoop::RequestLoop(Runtime runtime, ClusterId cluster_id, LoopProgress& pr
 
 void RequestLoop::execute_batch(const std::vector<LoopCommand>& commands) {
   check_owner_thread(loop_);
+  prefetch_operations(commands);
   for (const LoopCommand& command : commands) {
     std::visit([this](const auto& alternative) { execute_command(alternative); }, command);
   }
