@@ -140,6 +140,21 @@ TEST_F(RequestLoopTest, StatisticsCountTheTakeoversOfARequestLoop) {
   EXPECT_EQ(gateway->get_statistics().takeover_request_count(), 1);
 }
 
+TEST_F(RequestLoopTest, EndedExportSendsNoBarrierForItsLastRead) {
+  size_t request_count = 0;
+  nodes.find_refusal = [&](NodeId, const Message&) {
+    ++request_count;
+    return Reason::kUnknownMember;
+  };
+  start_read(*volume, 0, kBlockSize);
+  world.run_for(100ms);
+  assignments.clear_volumes();
+  publish_assignments();
+  request_count = 0;
+  world.run_for(10s);
+  EXPECT_EQ(request_count, 0);
+}
+
 TEST_F(RequestLoopTest, DetachReleasesTheOperationsOfAStalledLoop) {
   group.fence.attachment.grant = 9;  // So that the nodes allocate no buffer for the write.
   stall_request_loop(1s);

@@ -113,8 +113,10 @@ void GroupRouter::replace_data(const Buffer& original, const Buffer& copy) {
 // The cancelled mutations name the old attachment, and the client sequences no other before its
 // next fence has committed. So it need not wait for the request loop.
 void GroupRouter::cancel_operations() {
-  if (!sent_mutations_.empty() && mutation_group_ != nullptr) {
-    mutation_group_->cancel_commits();
+  for (const std::unique_ptr<RemoteGroup>& remote_group : remote_groups_) {
+    if (remote_group) {
+      remote_group->cancel_operations();
+    }
   }
   sent_mutations_.clear();
   held_mutations_.clear();

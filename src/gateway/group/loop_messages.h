@@ -79,8 +79,7 @@ struct GroupUpdate {
   std::vector<AccessTicket> tickets;
 };
 
-// Returns the group's pending commits. With `is_final`, it also returns the reads, and destroys the
-// copy.
+// Ends the group's operations, and returns them. With `is_final`, it also destroys the copy.
 struct GroupCancellation {
   RemoteGroupId remote_group_id = 0;
   bool is_final = false;

@@ -26,8 +26,8 @@ class RemoteGroup {
   LoopLink::Read& start_read(BlockRange blocks, SnapshotEpoch snapshot_epoch, bool is_deferrable,
                              ReadDestination destination);
   const RemoteCommit& start_commit(Mutation mutation, bool is_deferrable);
-  // The loop resends the commits until it sees this.
-  void cancel_commits() { link_.send_command(GroupCancellation{id_}); }
+  // It also ends the barriers that reads have started. The loop resends them until it sees this.
+  void cancel_operations() { link_.send_command(GroupCancellation{id_}); }
   // For a commit that has committed, and that was not cancelled.
   void import_result(const RemoteCommit& commit);
 

@@ -192,8 +192,8 @@ void RequestLoop::execute_command(const GroupCancellation& cancellation) {
   Group& group = *groups_.at(cancellation.remote_group_id);
   group.client.cancel_operations();
   return_commits(group, RemoteCommit::Outcome::kCancelled);
+  return_reads([&](const PendingRead& pending) { return &pending.group == &group; });
   if (cancellation.is_final) {
-    return_reads([&](const PendingRead& pending) { return &pending.group == &group; });
     replace_tickets(group, {});
     unready_group_ids_.erase(cancellation.remote_group_id);
     groups_.erase(cancellation.remote_group_id);
