@@ -184,6 +184,8 @@ void GatewayDaemon::add_settings(SettingTable& table) {
   table.add_setting("network_threads", network_thread_count,
                     "Threads for the node connections of a busy gateway; default: one for each 4 "
                     "CPUs, at most 2");
+  table.add_setting("alternate_loops", alternates_loops,
+                    "Test only: move any load between the loops every few milliseconds");
   table.add_setting(
       "take_over", takes_over,
       "Replace the running gateway of this data directory, and keep its clients connected");
@@ -266,7 +268,8 @@ Result<> GatewayDaemon::run_gateway(const std::function<void(const Result<>&)>& 
   gateway.is_socket_open_at_peer = is_socket_open_at_peer;
   gateway.boot_id = *boot_id;
   gateway.socket_path = std::filesystem::absolute(nbd_socket);
-  SpreadPolicy spread_policy(loop, {});
+  SpreadPolicy spread_policy(
+      loop, alternates_loops ? SpreadPolicy::make_alternating_options() : SpreadPolicy::Options());
   if (Result<> started = start_threads(**process, *security, spread_policy); !started) {
     return started;
   }

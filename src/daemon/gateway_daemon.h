@@ -18,6 +18,7 @@ struct GatewayDaemon {
   std::filesystem::path vhost_user_directory;
   uint64_t thread_count = 1;
   uint64_t network_thread_count = get_default_network_thread_count();
+  bool alternates_loops = false;
   bool takes_over = false;
   bool detaches = false;
   GatewayOptions gateway{.name = get_hostname(), .location = describe_process_location()};

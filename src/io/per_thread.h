@@ -118,8 +118,8 @@ class PerThread {
   struct Instance {
     LoopThread& thread;
     EventLoop& loop;
-    std::unique_ptr<Service> service{};
-    std::optional<typename Mailbox<Service>::Registration> registration{};
+    std::unique_ptr<Service> service;
+    std::optional<typename Mailbox<Service>::Registration> registration;
   };
 
   template <typename Function>

@@ -13,11 +13,11 @@ class SecureThread final : public LoopThread {
  public:
   struct Options {
     std::string name = "network";  // At most 15 bytes.
-    EventLoopOptions loop{};
+    EventLoopOptions loop;
     // The arguments of SecureRuntime.
-    tls::Credential::Pointer credential{};
-    std::vector<PeerRole> client_roles{};
-    std::optional<NetworkProfile> network_profile{};
+    tls::Credential::Pointer credential;
+    std::vector<PeerRole> client_roles;
+    std::optional<NetworkProfile> network_profile;
   };
 
   // Blocks until the loop exists.

@@ -120,12 +120,7 @@ def test_writes_and_trims_over_a_thin_volume_leave_no_metadata(make_cluster):
 
 
 def restart_with_memory_budget(cluster, budget_bytes):
-    cluster.stop_cluster()
-    manifest_path = cluster.directory / "cluster.json"
-    manifest = json.loads(manifest_path.read_text())
-    manifest["node_settings"]["memory_budget"] = str(budget_bytes)
-    manifest_path.write_text(json.dumps(manifest))
-    cluster.resume_cluster()
+    cluster.restart_with_settings("node", memory_budget=budget_bytes)
 
 
 def has_refusal_reported_memory(cluster) -> bool:

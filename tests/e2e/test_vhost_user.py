@@ -34,6 +34,9 @@ MEMORY_OPTIONS = ["-object", "memory-backend-memfd,id=ram,size=256M,share=on",
                   "-machine", "memory-backend=ram"]
 BUFFERS_PER_THREAD = 256  # As in disk_verifier.cc.
 StartGuest = Callable[..., Guest]
+# An emulated guest is too slow to make its gateway use the request loops.
+with_and_without_loops = pytest.mark.parametrize(
+    "cluster", [False, True], ids=["one_loop", "four_loops"], indirect=True)
 
 
 @pytest.fixture(scope="module")
@@ -47,9 +50,11 @@ def image(tmp_path_factory: pytest.TempPathFactory) -> GuestImage:
 
 
 @pytest.fixture
-def cluster(make_cluster: Callable[[], Cluster]) -> Cluster:
+def cluster(make_cluster: Callable[[], Cluster], request: pytest.FixtureRequest) -> Cluster:
     cluster = make_cluster()
     cluster.start_cluster(nodes=4, gateways=2, capacity="64MiB")
+    if getattr(request, "param", False):
+        cluster.restart_with_settings("gateway", threads=4, alternate_loops="true")
     cluster.create_attached_volume("disk", 32 * MIB)
     return cluster
 
@@ -166,6 +171,7 @@ def test_guest_survives_a_kill_while_it_is_paused(
     assert_failure(cluster.run_command("volume", "detach", "disk", check=False), "is in use")
 
 
+@with_and_without_loops
 @pytest.mark.parametrize("front_end", ["vhost-user", "nbd"])
 def test_guest_that_cannot_reconnect_survives_reloads(
         cluster: Cluster, image: GuestImage, front_end: str) -> None:
@@ -211,6 +217,7 @@ def test_resize_discard_and_flush(cluster: Cluster, start_guest: StartGuest) -> 
         "disk", b"x" * MIB + bytes(30 * MIB) + b"x" * MIB + bytes(14 * MIB) + b"y\n" * MIB)
 
 
+@with_and_without_loops
 @pytest.mark.parametrize("event", ["none", "restart", "reload"])
 def test_migration_carries_all_read_data(
         cluster: Cluster, start_guest: StartGuest, event: str) -> None:
@@ -365,6 +372,7 @@ def test_guest_keeps_its_plain_name_clean_across_restarts_only_as_the_sole_clien
     assert ("--forget-clients" in warning) == (other_client is not None)
 
 
+@with_and_without_loops
 def test_fenced_guest_never_writes_to_a_later_attachment(
         cluster: Cluster, start_guest: StartGuest) -> None:
     plain_path = cluster.query_json("volume", "show", "disk")["plain_vhost_user_socket"]

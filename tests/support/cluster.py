@@ -85,6 +85,15 @@ class Cluster:
     def stop_cluster(self):
         run_steadydisk("cluster", "down", self.directory)
 
+    def restart_with_settings(self, role: str, **settings: object) -> None:
+        """Restarts the cluster with further settings for each daemon of `role`."""
+        self.stop_cluster()
+        manifest_path = self.directory / "cluster.json"
+        manifest = json.loads(manifest_path.read_text())
+        manifest[f"{role}_settings"].update({key: str(value) for key, value in settings.items()})
+        manifest_path.write_text(json.dumps(manifest))
+        self.resume_cluster()
+
     def start_process(self, name):
         run_steadydisk("cluster", "start", self.directory, name)
 

@@ -115,7 +115,7 @@ template <typename Message>
 // A request loop writes it after each batch of commands, and the control loop reads it.
 struct alignas(64) LoopProgress {
   std::atomic<uint64_t> executed_batch_count = 0;
-  std::atomic<Duration> busy_time{};
+  std::atomic<Duration> busy_time;
 };
 
 // A sender posts a batch at the end of its iteration, or at this size, so that both loops work.
