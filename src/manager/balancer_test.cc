@@ -120,6 +120,25 @@ TEST_F(BalancerTest, EvensUnequalNodesInRacksAndFillsANewNode) {
   EXPECT_EQ(count_groups_sharing_a_rack(), 0);
 }
 
+TEST_F(BalancerTest, NewNodesOfALightlyFilledClusterReceiveCopies) {
+  start_cluster(3);
+  create_volumes(20);
+  for (const double used_fraction : {0.0, 0.013}) {
+    fill_cluster(used_fraction);
+    run_until_no_copy_moves();
+    const size_t first_index = hosts_.size();
+    for (int count = 0; count < 3; ++count) {
+      add_node(kTebibyte);
+    }
+    const size_t move_count = run_until_no_copy_moves();
+    const size_t even_count = count_replicas() / hosts_.size();
+    for (size_t index = first_index; index < hosts_.size(); ++index) {
+      EXPECT_GT(hosts_[index].store.replicas.size(), even_count * 8 / 10) << used_fraction;
+    }
+    EXPECT_LE(move_count, 3 * even_count);
+  }
+}
+
 TEST_F(BalancerTest, NewHostFillsWithoutMixingNodeSets) {
   const auto add_devices = [&](size_t first_host_index, size_t host_count) {
     for (size_t offset = 0; offset < host_count; ++offset) {

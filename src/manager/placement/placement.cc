@@ -11,9 +11,9 @@
 namespace steadydisk {
 namespace {
 
-// A rebuild samples fewer nodes, so that an empty node does not become the target of all of it.
 constexpr size_t kNewGroupSampleSize = 8;
-constexpr size_t kRebuildSampleSize = 4;
+// A large cluster rebuilds about one copy on each node, so few nodes have none at the end.
+constexpr size_t kRebuildSampleSize = 16;
 // How many nodes are examined for one that is faster or has more space.
 constexpr size_t kMaxSearchLength = 64;
 constexpr int kNearlyFullPenalty = 4;
@@ -25,6 +25,9 @@ constexpr uint64_t kRebuildMarginPercent = 1;
 constexpr double kMaxAccountFractionForRebuild = 0.95;
 // A node that is fuller by 10% of its capacity ranks like one with 40% more members.
 constexpr double kUsedFractionWeight = 4;
+// The node with the most incoming bytes ends a rebuild. One with 25% more than the mean ranks like
+// a full node, so even an empty node receives little more than the others.
+constexpr double kIncomingBytesWeight = 4 * kUsedFractionWeight;
 // Avoiding a slow node forgoes its capacity, so only a node with more to spare is preferred to it.
 constexpr double kLowUsageFraction = 0.5;
 
@@ -193,11 +196,18 @@ NodeId Placement::choose_node(const PlacementRequest& request) {
   double total_capacity = 0;
   double total_count = 1;
   double total_expected_bytes = 1;
+  double total_incoming_bytes = 1;
   for (const NodeState* node : candidates) {
     total_capacity += static_cast<double>(node->record.capacity_bytes());
     total_count += node->voter_count;
     total_expected_bytes += static_cast<double>(node->expected_bytes);
+    total_incoming_bytes += static_cast<double>(node->incoming_bytes + request.copy_bytes);
   }
+  // Among nearly full nodes, space matters more than the time to rebuild.
+  const double load_per_incoming_byte =
+      request.copy_bytes == 0 || (sample.penalty & kNearlyFullPenalty) != 0
+          ? 0
+          : kIncomingBytesWeight * static_cast<double>(candidates.size()) / total_incoming_bytes;
   // Used bytes do not grow while a batch of volumes is placed, so the emptiest node would receive
   // too many. They decide only if the volumes cannot all be fully written.
   const bool is_overcommitted = total_expected_bytes > total_capacity;
@@ -212,7 +222,8 @@ NodeId Placement::choose_node(const PlacementRequest& request) {
     const double load =
         share * total_capacity / static_cast<double>(node->record.capacity_bytes()) +
         kUsedFractionWeight * (is_overcommitted ? node->get_used_fraction(node->incoming_bytes)
-                                                : get_projected_fraction(*node));
+                                                : get_projected_fraction(*node)) +
+        load_per_incoming_byte * static_cast<double>(node->incoming_bytes);
     if (load < best_load) {
       best_load = load;
       best_id = node->record.id();

@@ -30,7 +30,8 @@ int64_t count_free_copies(const NodeState& node);
 // this far above it.
 uint64_t get_rebuild_margin_bytes(const NodeState& node);
 
-// Chooses the least loaded of a few random nodes. The cost does not grow with the cluster, and the
+// Chooses the least loaded of a few random nodes, and for a rebuild the one with the least to
+// receive. The cost does not grow with the cluster, and the
 // randomness spreads one node's groups over all the others.
 class Placement {
  public:

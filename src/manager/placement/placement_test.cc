@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+#include <random>
 #include <set>
 
 #include "group/replica_cost.h"
@@ -65,6 +67,31 @@ TEST_F(PlacementTest, BalancesMembersAndSpreadsPeers) {
   for (const NodeState& node : nodes_) {
     EXPECT_NEAR(node.voter_count, 300, 3);
     EXPECT_NEAR(node.preferred_primary_count, 100, 5);
+  }
+}
+
+TEST_F(PlacementTest, RebuildSpreadsItsBytesEvenlyAlsoBesideAnEmptyNode) {
+  for (const int node_count : {12, 400}) {
+    nodes_.clear();
+    add_nodes(node_count, node_count);
+    Placement placement(nodes_, random_);
+    for (NodeState& node : nodes_) {
+      const uint64_t used_percent = node.record.id() == 1 ? 0 : 60 + random_.draw_below(6);
+      node.statistics.set_used_bytes(kCapacity / 100 * used_percent);
+    }
+    std::vector<uint64_t> sizes(960);
+    std::ranges::generate(sizes, [&] {
+      return static_cast<uint64_t>(std::lognormal_distribution(19.0, 1.0)(random_.get_engine()));
+    });
+    std::ranges::sort(sizes, std::greater());
+    for (const uint64_t size : sizes) {
+      nodes_[placement.choose_node({.copy_bytes = size}) - 1].incoming_bytes += size;
+    }
+    const uint64_t even_bytes = std::reduce(sizes.begin(), sizes.end()) / node_count;
+    for (const NodeState& node : nodes_) {
+      ASSERT_LE(node.incoming_bytes, std::max(even_bytes * 13 / 10, sizes.front()))
+          << "node_count=" << node_count;
+    }
   }
 }
 

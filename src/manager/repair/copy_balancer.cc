@@ -1,6 +1,7 @@
 #include "manager/repair/copy_balancer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/rare_path.h"
 #include "manager/registry/health_quorum.h"
@@ -27,6 +28,10 @@ constexpr size_t kMaxMovesPerDrainingNode = 128;
 // Two nodes are balanced if their used fractions differ by less than the larger of these.
 constexpr double kToleranceOfMean = 0.08;
 constexpr double kMinTolerance = 0.02;
+// A node with fewer copies than this share of an even split, less the noise of placement, gets
+// more.
+constexpr double kMinCopyCountShare = 0.9;
+constexpr double kCopyCountNoise = 3;
 // Only a lack of space justifies a copy on a slow node, or a second one in a rack.
 constexpr double kScarceSpaceFraction = 0.8;
 // Above this, a node refuses snapshots and soon writes, so a returned node relieves it at once.
@@ -119,11 +124,39 @@ void CopyBalancer::run_tick() {
   start_rack_moves();
   std::ranges::stable_sort(full_sources, std::greater(), &NodeLoad::used_fraction);
   for (NodeLoad* source : full_sources) {
-    Instant& retry_time = retry_times_[source->node->record.id()];
-    if (context_.get_time() >= retry_time && !start_moves(*source, Reason::kImbalance)) {
-      retry_time = context_.get_time() + kRetryDelay;
+    start_optional_moves(*source, Reason::kImbalance);
+  }
+  start_count_moves();
+}
+
+void CopyBalancer::start_optional_moves(NodeLoad& source, Reason reason) {
+  Instant& retry_time = retry_times_[{source.node->record.id(), reason}];
+  if (context_.get_time() >= retry_time && !start_moves(source, reason)) {
+    retry_time = context_.get_time() + kRetryDelay;
+  }
+}
+
+// While kMinTolerance exceeds the relative one, it hides even an empty node, which takes no load.
+void CopyBalancer::start_count_moves() {
+  if (tolerance_ > kMinTolerance || std::ranges::none_of(targets_, [&](const NodeLoad* target) {
+        return has_few_copies(*target->node);
+      })) {
+    return;
+  }
+  for (NodeLoad* source : targets_ | std::views::reverse) {
+    if (source->node->voter_count > get_even_copy_count(*source->node)) {
+      start_optional_moves(*source, Reason::kCopyCount);
     }
   }
+}
+
+double CopyBalancer::get_even_copy_count(const NodeState& node) const {
+  return copies_per_byte_ * static_cast<double>(node.record.capacity_bytes());
+}
+
+bool CopyBalancer::has_few_copies(const NodeState& node) const {
+  return !node.is_slow &&
+         node.voter_count + kCopyCountNoise < kMinCopyCountShare * get_even_copy_count(node);
 }
 
 // Half of the checks remain for the balance, because a layout can make every such move impossible.
@@ -164,12 +197,17 @@ void CopyBalancer::compute_loads() {
     account_move(move);
   }
   double total_fraction = 0;
+  double total_copy_count = 0;
+  double total_capacity_bytes = 1;
   for (NodeLoad& load : loads_) {
     if (is_stable(*load.node)) {
       targets_.push_back(&load);
       total_fraction += load.used_fraction;
+      total_copy_count += load.node->voter_count;
+      total_capacity_bytes += static_cast<double>(load.node->record.capacity_bytes());
     }
   }
+  copies_per_byte_ = total_copy_count / total_capacity_bytes;
   std::ranges::stable_sort(targets_, {}, &NodeLoad::used_fraction);
   mean_fraction_ = total_fraction / std::max(1.0, static_cast<double>(targets_.size()));
   tolerance_ = std::max(kMinTolerance, kToleranceOfMean * mean_fraction_);
@@ -259,7 +297,7 @@ bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
     const PlacementRequest request =
         planner_.make_placement_request(group.record, health, voter_index);
     NodeLoad* target = choose_target(effective_source, request, reason, /*is_in_set=*/true);
-    if (target == nullptr &&
+    if (target == nullptr && reason != Reason::kCopyCount &&
         (reason != Reason::kImbalance || effective_source.used_fraction > kScarceSpaceFraction)) {
       target = choose_target(effective_source, request, reason, /*is_in_set=*/false);
     }
@@ -273,7 +311,9 @@ bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
       target->used_fraction += target->get_fraction(health.used_bytes);
       reconciler_.change_voters(group, planner_.plan_move(group.record, voter_index, target_id));
     }
-    if (source.move_count >= max_move_count || remaining_check_count_ <= 0) {
+    if (source.move_count >= max_move_count || remaining_check_count_ <= 0 ||
+        (reason == Reason::kCopyCount &&
+         source.node->voter_count <= get_even_copy_count(*source.node))) {
       break;
     }
   }
@@ -312,11 +352,12 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
       break;
     }
     // A move that would reverse the order of the two nodes could be undone by the next.
-    const double min_difference =
-        std::max(tolerance_, source.get_fraction(request.copy_bytes) +
-                                 target->get_fraction(request.copy_bytes));
-    if ((reason == Reason::kImbalance &&
-         source.used_fraction - target->used_fraction <= min_difference) ||
+    const double moved_fraction =
+        source.get_fraction(request.copy_bytes) + target->get_fraction(request.copy_bytes);
+    const double difference = source.used_fraction - target->used_fraction;
+    if ((reason == Reason::kImbalance && difference <= std::max(tolerance_, moved_fraction)) ||
+        (reason == Reason::kCopyCount &&
+         (!has_few_copies(node) || (request.copy_bytes > 0 && difference < moved_fraction))) ||
         (reason == Reason::kSlowNode &&
          target->used_fraction + target->get_fraction(request.copy_bytes) > kScarceSpaceFraction) ||
         !placement.is_eligible(node, request) || !has_account_space(node, request)) {

@@ -8,8 +8,9 @@
 namespace steadydisk {
 
 // Moves healthy copies: off draining nodes and those that stay slow, out of a rack that holds
-// another copy, and from fuller nodes to emptier ones. A move is an ordinary replacement, so the
-// nodes pace it and the original stays until three copies are complete. See journal/placement.md.
+// another copy, from fuller nodes to emptier ones, and in a lightly filled cluster to nodes with
+// few copies. A move is an ordinary replacement, so the nodes pace it and the original stays until
+// three copies are complete. See journal/placement.md.
 class CopyBalancer {
  public:
   CopyBalancer(const LeaderContext& context, MembershipPlanner& planner,
@@ -34,13 +35,19 @@ class CopyBalancer {
       return static_cast<double>(size_bytes) / static_cast<double>(node->record.capacity_bytes());
     }
   };
-  enum class Reason : uint8_t { kDrain, kSlowNode, kSharedRack, kImbalance };
+  enum class Reason : uint8_t { kDrain, kSlowNode, kSharedRack, kImbalance, kCopyCount };
 
   void run_tick();
   void forget_finished_moves();
   void compute_loads();
   bool is_stable(const NodeState& node) const;
   void start_rack_moves();
+  void start_count_moves();
+  // Like start_moves(), but a source without a target is not examined again for some time.
+  void start_optional_moves(NodeLoad& source, Reason reason);
+  // The number of voters that is proportional to the node's capacity.
+  double get_even_copy_count(const NodeState& node) const;
+  bool has_few_copies(const NodeState& node) const;
   // Null if no node should lose its copies.
   NodeLoad* choose_slow_source();
   void account_move(const Move& move);
@@ -55,7 +62,7 @@ class CopyBalancer {
   GroupReconciler& reconciler_;
   const FailureDetector& detector_;
   std::vector<Move> moves_;  // Started by this leader, until the original is deleted.
-  std::map<NodeId, Instant> retry_times_;
+  std::map<std::pair<NodeId, Reason>, Instant> retry_times_;
   size_t rack_cursor_ = 0;
   Timer timer_;
 
@@ -64,6 +71,7 @@ class CopyBalancer {
   std::vector<NodeLoad*> targets_;  // Ascending by used_fraction at the start of the tick.
   double mean_fraction_ = 0;
   double tolerance_ = 0;
+  double copies_per_byte_ = 0;
   int remaining_check_count_ = 0;
   bool has_absent_node_ = false;
   bool has_nearly_full_node_ = false;
