@@ -71,11 +71,10 @@ bool BaseCopier::is_needed(const MemberContext& context) {
 
 BaseCopier::BaseCopier(MemberContext& context)
     : context_(context),
-      transfer_(context),
-      cursor_(context.get_metadata().base_cursor),
       // Spreads the clones over the origin's members.
       source_index_(context.node.runtime.get_random("base_copier").draw_below(kReplicaCount)),
-      timer_(context.node.runtime.loop) {}
+      timer_(context.node.runtime.loop),
+      save_timer_(context.node.runtime.loop) {}
 
 BaseCopier::~BaseCopier() { context_.node.copy_queue.remove(context_.self.id); }
 
@@ -84,50 +83,73 @@ void BaseCopier::set_origin(OriginLocation origin) {
     return;
   }
   needs_origin_ = false;
-  if (!std::exchange(origin_, std::move(origin))) {
-    enter_queue();
+  const bool is_same_snapshot = origin_ && origin_->group_id == origin.group_id &&
+                                origin_->snapshot_epoch == origin.snapshot_epoch;
+  origin_ = std::move(origin);
+  if (is_same_snapshot) {
+    return;
+  }
+  scan_.emplace(
+      context_,
+      FillProgress{.indexes = {kBaseIndexes}, .cursor = context_.get_metadata().base_cursor},
+      ParallelScan::Options{.is_paused =
+                                [this] {
+                                  is_out_of_space_ |= !has_space_for_copy(context_.node.store);
+                                  return is_out_of_space_;
+                                },
+                            .on_step = [this] { record_step(); },
+                            .origin_group_id = origin_->group_id,
+                            .origin_epoch = origin_->snapshot_epoch},
+      [this] { handle_idle_scan(); });
+  context_.node.copy_queue.remove(context_.self.id);
+  timer_.cancel();
+  enter_queue();
+}
+
+void BaseCopier::handle_fetch_reply(FetchReply& reply) {
+  if (scan_) {
+    scan_->handle_reply(reply);
   }
 }
 
 void BaseCopier::enter_queue() {
   context_.node.copy_queue.enqueue(context_.self.id, /*is_critical=*/false,
-                                   [this] { timer_.start(0s, [this] { fetch_next_step(); }); });
+                                   [this] { timer_.start(0s, [this] { resume_scan(); }); });
 }
 
-void BaseCopier::fetch_next_step() {
-  if (!has_space_for_copy(context_.node.store)) {
-    count_rare_path<"replication.copy_waited_for_space">();
-    retry_after(kSpaceRetryDelay);
-    return;
-  }
-  const auto step_blocks =
-      static_cast<uint32_t>(context_.node.scheduler.get_step_bytes() / kBlockSize);
-  step_start_time_ = context_.node.get_time();
-  transfer_.start_step(
-      {.source = origin_->members[source_index_ % origin_->members.size()],
-       .query = {.indexes = {kBaseIndexes}, .start = cursor_, .max_data_blocks = step_blocks},
-       .work_class = WorkClass::kSnapshotCopy,
-       .timeout = kFetchTimeout * std::min(1 + timeout_count_ / kReplicaCount, kMaxBackoffFactor),
-       .origin_group_id = origin_->group_id,
-       .origin_epoch = origin_->snapshot_epoch},
-      [this](const std::optional<VersionTransfer::Outcome>& outcome) {
-        // Both can destroy this object, so they must not run inside the transfer's callback.
-        timer_.start(0s, [this, outcome] { outcome ? record_step(*outcome) : record_failure(); });
-      });
+void BaseCopier::resume_scan() {
+  is_out_of_space_ = false;
+  progress_time_ = context_.node.get_time();
+  scan_->set_sources(
+      {origin_->members[source_index_ % origin_->members.size()]}, WorkClass::kSnapshotCopy,
+      kFetchTimeout * std::min(1 + timeout_count_ / kReplicaCount, kMaxBackoffFactor));
 }
 
-void BaseCopier::record_step(const VersionTransfer::Outcome& outcome) {
+void BaseCopier::record_step() {
+  progress_time_ = context_.node.get_time();
   const bool was_failing = is_failing();
   failure_count_ = timeout_count_ = 0;
-  cursor_ = outcome.next;
-  const bool is_done = cursor_.block >= kBlocksPerGroup;
-  if (!is_done) {
-    fetch_next_step();
-  }
-  if (is_done || was_failing || ++unsaved_step_count_ >= kStepsPerSave) {
+  if (was_failing || ++unsaved_step_count_ >= kStepsPerSave) {
     unsaved_step_count_ = 0;
-    context_.update_metadata([&](ReplicaMetadata& metadata) { metadata.base_cursor = cursor_; });
-    context_.on_change();
+    save_timer_.start(0s, [this] { save_cursor(); });
+  }
+}
+
+// It can destroy this object, so it must not run inside the scan.
+void BaseCopier::save_cursor() {
+  context_.update_metadata(
+      [&](ReplicaMetadata& metadata) { metadata.base_cursor = scan_->get_progress().cursor; });
+  context_.on_change();
+}
+
+void BaseCopier::handle_idle_scan() {
+  if (scan_->is_finished()) {
+    save_cursor();
+  } else if (is_out_of_space_) {
+    count_rare_path<"replication.copy_waited_for_space">();
+    retry_after(kSpaceRetryDelay);
+  } else {
+    record_failure();
   }
 }
 
@@ -136,7 +158,7 @@ void BaseCopier::record_failure() {
   ++source_index_;
   ++failure_count_;
   // A member that has been deleted never answers.
-  const bool is_timeout = context_.node.get_time() - step_start_time_ >= kFetchTimeout;
+  const bool is_timeout = context_.node.get_time() - progress_time_ >= kFetchTimeout;
   timeout_count_ += is_timeout ? 1 : 0;
   needs_origin_ |= is_timeout || failure_count_ % kReplicaCount == 0;
   retry_after(kRetryDelay * std::min(failure_count_, kMaxBackoffFactor));

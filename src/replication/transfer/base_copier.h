@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "replication/transfer/version_transfer.h"
+#include "replication/transfer/parallel_scan.h"
 
 namespace steadydisk {
 
@@ -39,27 +39,30 @@ class BaseCopier {
   bool needs_origin() const { return needs_origin_; }
   bool is_failing() const { return failure_count_ >= kReplicaCount; }
   void set_origin(OriginLocation origin);
-  void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
+  void handle_fetch_reply(FetchReply& reply);
 
  private:
   void enter_queue();
-  void fetch_next_step();
-  void record_step(const VersionTransfer::Outcome& outcome);
+  void resume_scan();
+  void record_step();
+  void save_cursor();
+  void handle_idle_scan();
   void record_failure();
   void retry_after(Duration delay);
 
   MemberContext& context_;
-  VersionTransfer transfer_;
   std::optional<OriginLocation> origin_;
   bool needs_origin_ = true;
-  VersionCursor cursor_;
+  std::optional<ParallelScan> scan_;  // From the first origin on.
   size_t source_index_ = 0;
-  Instant step_start_time_;
+  Instant progress_time_;         // Of the last step, or the scan's resumption.
+  bool is_out_of_space_ = false;  // Since the scan's resumption.
   // Since the last successful step.
   uint32_t failure_count_ = 0;
   uint32_t timeout_count_ = 0;
   size_t unsaved_step_count_ = 0;
   Timer timer_;
+  Timer save_timer_;
 };
 
 }  // namespace steadydisk

@@ -57,10 +57,12 @@ ParallelScan::ParallelScan(MemberContext& context, FillProgress progress, Option
   }
 }
 
-void ParallelScan::set_sources(std::vector<Member> sources, WorkClass work_class) {
+void ParallelScan::set_sources(std::vector<Member> sources, WorkClass work_class,
+                               Duration timeout) {
   STEADYDISK_CHECK(!sources.empty(), "member_id={}", context_.self.id);
   sources_ = std::move(sources);
   work_class_ = work_class;
+  timeout_ = timeout;
   idle_timer_.cancel();
   for (Range& range : ranges_) {
     if (range.source && !contains_member(sources_, range.source->id)) {
@@ -115,8 +117,11 @@ void ParallelScan::start_step(RangeIterator range) {
       {.source = *range->source,
        .query = std::move(query),
        .work_class = work_class_,
-       .accepts_placeholders = range->has_step_failed || sources_.size() == 1,
-       .is_trim_only = options_.is_trim_only},
+       .accepts_placeholders = !is_base_copy() && (range->has_step_failed || sources_.size() == 1),
+       .is_trim_only = options_.is_trim_only,
+       .timeout = timeout_,
+       .origin_group_id = options_.origin_group_id,
+       .origin_epoch = options_.origin_epoch},
       [this, range](const std::optional<VersionTransfer::Outcome>& outcome) {
         const Member source = *std::exchange(range->source, std::nullopt);
         range->has_step_failed = !outcome;
@@ -130,7 +135,8 @@ void ParallelScan::start_step(RangeIterator range) {
 }
 
 void ParallelScan::record_step(RangeIterator range, const VersionTransfer::Outcome& outcome) {
-  context_.node.statistics.rebuild_received_bytes += outcome.data_bytes;
+  NodeContext& node = context_.node;
+  node.statistics.rebuild_received_bytes += is_base_copy() ? 0 : outcome.data_bytes;
   progress_.required_index = std::max(progress_.required_index, outcome.source_applied_index);
   const uint64_t step_blocks = std::max<BlockNumber>(1, outcome.next.block - range->cursor.block);
   const uint64_t split_block = outcome.next.block + kStepsPerRange * step_blocks;
@@ -138,7 +144,8 @@ void ParallelScan::record_step(RangeIterator range, const VersionTransfer::Outco
   if (range->cursor.block >= range->end_block) {
     ranges_.erase(range);
   } else if (range->end_block == kBlocksPerGroup && split_block < kBlocksPerGroup &&
-             ranges_.size() < context_.node.fill_queue.get_steps_per_fill()) {
+             ranges_.size() <
+                 (is_base_copy() ? node.copy_queue : node.fill_queue).get_steps_per_fill()) {
     range->end_block = split_block;
     ranges_.emplace_back(context_, VersionCursor{.block = range->end_block});
   }
@@ -147,7 +154,9 @@ void ParallelScan::record_step(RangeIterator range, const VersionTransfer::Outco
   STEADYDISK_CHECK(cursor >= progress_.cursor, "block={} previous_block={}", cursor.block,
                    progress_.cursor.block);
   progress_.cursor = cursor;
-  if (!options_.is_trim_only && (++unsaved_step_count_ >= kStepsPerSave || is_finished())) {
+  options_.on_step();
+  if (!options_.is_trim_only && !is_base_copy() &&
+      (++unsaved_step_count_ >= kStepsPerSave || is_finished())) {
     unsaved_step_count_ = 0;
     context_.update_metadata([&](ReplicaMetadata& metadata) { metadata.fill = progress_; });
   }

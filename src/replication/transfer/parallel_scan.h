@@ -16,6 +16,11 @@ class ParallelScan {
   struct Options {
     bool is_trim_only = false;  // As in VersionTransfer::Step. Such a scan saves no progress.
     std::function<bool()> is_paused = [] { return false; };  // While true, no step starts.
+    // Runs after each successful step, and must not destroy the scan.
+    std::function<void()> on_step = [] {};
+    // As in VersionTransfer::Step. Such a scan accepts no placeholders, and saves no progress.
+    GroupId origin_group_id = 0;
+    SnapshotEpoch origin_epoch = 0;
   };
 
   // `on_idle` runs, from the event loop, when the scan is finished or paused, or its last source
@@ -28,7 +33,8 @@ class ParallelScan {
   bool is_finished() const { return ranges_.empty(); }
   // Starts or continues the scan. Each of `sources` holds all the indexes. A step that waits for
   // any other member is sent again.
-  void set_sources(std::vector<Member> sources, WorkClass work_class);
+  void set_sources(std::vector<Member> sources, WorkClass work_class,
+                   Duration timeout = VersionTransfer::kDefaultTimeout);
   // Cancels the steps in flight, until the next set_sources().
   void suspend_steps();
   void handle_reply(FetchReply& reply);
@@ -45,6 +51,7 @@ class ParallelScan {
   };
   using RangeIterator = std::list<Range>::iterator;
 
+  bool is_base_copy() const { return options_.origin_group_id != 0; }
   void start_steps();
   void start_step(RangeIterator range);
   void record_step(RangeIterator range, const VersionTransfer::Outcome& outcome);
@@ -56,6 +63,7 @@ class ParallelScan {
   std::list<Range> ranges_;  // Ascending. The blocks between them are scanned.
   std::vector<Member> sources_;
   WorkClass work_class_ = WorkClass::kRebuild;
+  Duration timeout_{};
   size_t unsaved_step_count_ = 0;
   Timer idle_timer_;
 };

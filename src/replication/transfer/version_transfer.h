@@ -10,6 +10,9 @@ namespace steadydisk {
 // under a scheduler permit. Destroying it, or starting another step, cancels the step.
 class VersionTransfer {
  public:
+  // Covers the wait in the source's scheduler at its floor rate.
+  static constexpr Duration kDefaultTimeout = 3s;
+
   struct Step {
     Member source;
     VersionQuery query;
@@ -20,9 +23,8 @@ class VersionTransfer {
     bool accepts_placeholders = false;
     // Merges only the tombstones, even if the store has only its reserve free.
     bool is_trim_only = false;
-    // For the wait in the source's FetchWindow, and again for the reply. The default covers the
-    // wait in the source's scheduler at its floor rate.
-    Duration timeout = 3s;
+    // For the wait in the source's FetchWindow, and again for the reply.
+    Duration timeout = kDefaultTimeout;
     // If set, `source` is a member of this group, of whose snapshot the member is a clone.
     GroupId origin_group_id = 0;
     SnapshotEpoch origin_epoch = 0;
