@@ -121,22 +121,23 @@ TEST_F(BalancerTest, EvensUnequalNodesInRacksAndFillsANewNode) {
 }
 
 TEST_F(BalancerTest, NewNodesOfALightlyFilledClusterReceiveCopies) {
-  start_cluster(3);
-  create_volumes(20);
-  for (const double used_fraction : {0.0, 0.013}) {
-    fill_cluster(used_fraction);
-    run_until_no_copy_moves();
-    const size_t first_index = hosts_.size();
+  const auto add_three_nodes = [&] {
     for (int count = 0; count < 3; ++count) {
       add_node(kTebibyte);
     }
-    const size_t move_count = run_until_no_copy_moves();
-    const size_t even_count = count_replicas() / hosts_.size();
-    for (size_t index = first_index; index < hosts_.size(); ++index) {
-      EXPECT_GT(hosts_[index].store.replicas.size(), even_count * 8 / 10) << used_fraction;
-    }
-    EXPECT_LE(move_count, 3 * even_count);
+  };
+  restart_manager();
+  add_three_nodes();
+  ASSERT_TRUE(wait_for_health("ok"));
+  create_volumes(20);
+  fill_cluster(0.013);
+  add_three_nodes();
+  const size_t move_count = run_until_no_copy_moves();
+  const size_t even_count = count_replicas() / hosts_.size();
+  for (size_t index = 3; index < hosts_.size(); ++index) {
+    EXPECT_GT(hosts_[index].store.replicas.size(), even_count * 8 / 10) << "index=" << index;
   }
+  EXPECT_LE(move_count, 3 * even_count);
 }
 
 TEST_F(BalancerTest, NewHostFillsWithoutMixingNodeSets) {

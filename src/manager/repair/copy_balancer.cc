@@ -326,7 +326,7 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
   const Placement& placement = planner_.get_placement();
   const bool is_rack_shared = placement.shares_rack(*source.node, request);
   if ((reason == Reason::kSharedRack && !is_rack_shared) ||
-      (reason == Reason::kImbalance && request.copy_bytes == 0)) {
+      ((reason == Reason::kImbalance || reason == Reason::kCopyCount) && request.copy_bytes == 0)) {
     return nullptr;
   }
   const double scarce_fraction = std::max(kScarceSpaceFraction, mean_fraction_ + tolerance_);
@@ -356,8 +356,7 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
         source.get_fraction(request.copy_bytes) + target->get_fraction(request.copy_bytes);
     const double difference = source.used_fraction - target->used_fraction;
     if ((reason == Reason::kImbalance && difference <= std::max(tolerance_, moved_fraction)) ||
-        (reason == Reason::kCopyCount &&
-         (!has_few_copies(node) || (request.copy_bytes > 0 && difference < moved_fraction))) ||
+        (reason == Reason::kCopyCount && (!has_few_copies(node) || difference < moved_fraction)) ||
         (reason == Reason::kSlowNode &&
          target->used_fraction + target->get_fraction(request.copy_bytes) > kScarceSpaceFraction) ||
         !placement.is_eligible(node, request) || !has_account_space(node, request)) {
