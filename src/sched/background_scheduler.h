@@ -68,6 +68,11 @@ class BackgroundScheduler {
 
   // The store reports the latency of every foreground device operation.
   virtual void record_foreground_latency(DeviceOperation operation, Duration latency) = 0;
+  // And the number of its background operations.
+  virtual void record_background_operations(size_t count) = 0;
+  // For the next second, background work may delay device operations more. It is for the last fills
+  // of a rebuild, which leave most nodes idle.
+  virtual void expedite_work() = 0;
 
   // For status. The limit is in cost bytes per second, and zero if the rate is not limited.
   virtual uint64_t get_rate_limit() const { return 0; }

@@ -29,8 +29,12 @@ constexpr double kCutFactor = 0.8;
 constexpr double kDecayFactor = 0.95;
 constexpr double kMinUsedFraction = 0.7;
 
+// One slow operation may have met a step. Two in a row show a queue.
+constexpr uint32_t kQueueingSlowCount = 2;
+
 // Paced steps are too small to silence a device for this long.
 constexpr Duration kMinStallDuration = 5ms;
+constexpr Duration kMinPauseDuration = 3ms;
 
 }  // namespace
 
@@ -49,8 +53,19 @@ void FeedbackController::Baseline::record_latency(Duration latency) {
 // An operation can wait for one step at any rate. Only a longer wait shows that the rate is too
 // high.
 Duration FeedbackController::get_delay_budget(const Baseline& baseline) const {
-  return std::max(step_duration_,
+  return budget_factor_ *
+         std::max(step_duration_,
                   Duration(static_cast<int64_t>(kDelayBudgetFraction * baseline.tail_nanoseconds)));
+}
+
+bool FeedbackController::is_queueing() const {
+  return consecutive_slow_count_ >= kQueueingSlowCount;
+}
+
+bool FeedbackController::is_pause(DeviceOperation operation, Duration latency) const {
+  const Baseline& baseline = baselines_.at(static_cast<size_t>(operation));
+  return baseline.sample_count > 0 &&
+         static_cast<double>((latency - kMinPauseDuration).count()) > 2 * baseline.tail_nanoseconds;
 }
 
 void FeedbackController::record_sample(const Sample& sample) {
@@ -61,9 +76,11 @@ void FeedbackController::record_sample(const Sample& sample) {
   const Duration tail(static_cast<int64_t>(baseline.tail_nanoseconds));
   const bool is_slow =
       baseline.sample_count > 0 && sample.latency > tail + get_delay_budget(baseline);
+  consecutive_slow_count_ = is_slow ? consecutive_slow_count_ + 1 : 0;
   const Duration median(static_cast<int64_t>(baseline.median_nanoseconds));
   window_.above_median_count +=
-      sample.overlaps_background && sample.latency > median * kMedianFactor + step_duration_ / 2
+      sample.overlaps_background &&
+              sample.latency > median * kMedianFactor + budget_factor_ * step_duration_ / 2
           ? 1
           : 0;
   // If every operation overlaps a step, as on a slow device, the baseline can only come from those

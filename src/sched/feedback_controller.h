@@ -35,6 +35,12 @@ class FeedbackController {
   // Background work has used `cost_bytes` of the rate. A negative value is a refund.
   void record_usage(double cost_bytes) { window_.used_bytes += cost_bytes; }
   double get_rate() const { return rate_; }
+  // Multiplies the delay budget.
+  void set_budget_factor(int factor) { budget_factor_ = factor; }
+  // True if the latest operations were all slow.
+  bool is_queueing() const;
+  // True if `latency` exceeds the baseline by milliseconds, which no paced step explains.
+  bool is_pause(DeviceOperation operation, Duration latency) const;
   LimitReason get_limit_reason() const { return reason_; }
 
  private:
@@ -66,6 +72,8 @@ class FeedbackController {
   double initial_rate_;
   Duration step_duration_;
   double rate_;
+  int budget_factor_ = 1;
+  uint32_t consecutive_slow_count_ = 0;
   LimitReason reason_ = LimitReason::kDemand;
   std::array<Baseline, 2> baselines_;  // By DeviceOperation.
   Window window_;

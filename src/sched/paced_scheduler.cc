@@ -7,7 +7,8 @@ namespace {
 
 constexpr size_t kIdleStepBytes = 128 << 10;
 constexpr size_t kLoadedStepBytes = 64 << 10;
-constexpr size_t kStepBytesPerRead = 16 << 10;
+// A step of scattered database pages is then as large as a contiguous one.
+constexpr size_t kStepBytesPerRead = 8 << 10;
 constexpr size_t kMinReadBytes = 4 << 10;
 constexpr size_t kIdleInFlightBytes = 2 << 20;
 // Under load, the bytes in flight are what the rate delivers during a typical step, doubled.
@@ -28,12 +29,25 @@ constexpr Duration kForegroundLoadDuration = 100ms;
 // Bounds the time for which one dispatch holds the thread.
 constexpr size_t kMaxCostPerDispatch = 256 << 10;
 
+// Steps lose some of their rate while they wait for an idle thread, which therefore settles below
+// 90%. Above 98%, the journal stops inlining.
+constexpr double kMaxUtilization = 0.93;
+constexpr int kExpeditedBudgetFactor = 4;
+constexpr Duration kExpeditionDuration = 1s;
+// If no faster operation ends it sooner.
+constexpr Duration kQueueingHoldDuration = 2ms;
+// While operations are scarce, each class still starts a step at this interval.
+constexpr Duration kMaxOperationWait = 50ms;
+// The credit for operations covers a late timer.
+constexpr Duration kOperationBurstDuration = 5ms;
+
 constexpr size_t kMaxBusyPeriodCount = 16;
+constexpr auto kMaintenanceIndex = static_cast<size_t>(WorkClass::kMaintenance);
 constexpr auto kBackupIndex = static_cast<size_t>(WorkClass::kBackupRead);
 
 // The cost of the rebuild floor on contiguous data.
 constexpr double kMinRate = 60e6;
-constexpr double kInitialRate = 120e6;
+constexpr double kInitialRate = 200e6;
 constexpr double kMinBackupRate = 20e6;
 constexpr double kIdleThreadBackupRate = 330e6;
 
@@ -143,17 +157,11 @@ size_t PacedScheduler::get_step_read_count() const {
   return std::min(kIdleStepBytes / kMinReadBytes, get_step_cost_limit() / kStepBytesPerRead);
 }
 
-// Steps have the lower priority on the thread, but are not preempted. With a share b of its time,
-// they add
-//
-//   b / (b + idle share) * step duration / 2
-//
-// to the mean wait of each event. A write waits four times: at the primary and at a backup, before
-// and after the device. So with b equal to the idle share it loses one step duration, which is also
-// the device's smallest delay budget. A cost byte takes about 1 ns of the thread. The measured load
-// includes the steps, so work that takes longer than its cost lowers its own rate.
+// Steps start only on an idle thread, so a request waits for at most one of them. They may take the
+// thread to kMaxUtilization, and always half of its idle time: a cost byte takes about 1 ns.
 double PacedScheduler::get_thread_rate() const {
-  return 1e9 * (1 - loop_.get_stall_detector().get_load().utilization);
+  return std::max(1e9 * (1 - loop_.get_stall_detector().get_load().utilization),
+                  thread_controller_.get_rate());
 }
 
 double PacedScheduler::get_rate() const {
@@ -174,12 +182,26 @@ double PacedScheduler::get_backup_rate() const {
 void PacedScheduler::record_foreground_latency(DeviceOperation operation, Duration latency) {
   const Instant now = loop_.get_time();
   foreground_load_end_time_ = now + kForegroundLoadDuration;
+  const StallDetector& stalls = loop_.get_stall_detector();
+  thread_controller_.update_rate(now, stalls.get_busy_time(), kMaxUtilization);
+  operation_limiter_.record_foreground_operation(
+      now - latency, now,
+      device_controller_.is_pause(operation, latency) && !is_thread_saturated() &&
+          stalls.get_stall_overlap(now - latency, now) == 0ns);
+  device_controller_.set_budget_factor(now < expedited_end_time_ ? kExpeditedBudgetFactor : 1);
   device_controller_.record_sample({
       .end_time = now,
       .operation = operation,
       .latency = latency,
       .overlaps_background = was_step_in_flight(now - latency),
   });
+  const bool was_queueing = now < queueing_end_time_;
+  queueing_end_time_ = device_controller_.is_queueing() && options_.mode == PacingMode::kFeedback
+                           ? now + kQueueingHoldDuration
+                           : Instant();
+  if (was_queueing && now >= queueing_end_time_) {
+    schedule_dispatch();
+  }
   // A saturated loop postpones its timers for several iterations.
   if (dispatch_timer_.is_pending() && dispatch_time_ + kMaxBurstDuration < now) {
     dispatch_timer_.cancel();
@@ -189,6 +211,39 @@ void PacedScheduler::record_foreground_latency(DeviceOperation operation, Durati
       }
     });
   }
+}
+
+void PacedScheduler::record_background_operations(size_t count) {
+  const Instant now = loop_.get_time();
+  if (options_.mode == PacingMode::kFeedback && has_foreground_load(now)) {
+    operation_limiter_.record_background_operations(count);
+    operation_bucket_.expire_credit(now - kOperationBurstDuration);
+    operation_bucket_.ready_time =
+        std::min(now + kMaxOperationWait,
+                 operation_bucket_.ready_time +
+                     Duration(static_cast<int64_t>(1e9 * static_cast<double>(count) /
+                                                   operation_limiter_.get_rate())));
+  }
+}
+
+void PacedScheduler::expedite_work() {
+  expedited_end_time_ = loop_.get_time() + kExpeditionDuration;
+}
+
+bool PacedScheduler::is_thread_saturated() const {
+  return loop_.get_stall_detector().get_load().utilization > kMaxUtilization;
+}
+
+// When the limit on device operations admits the class's next step, also within its floor.
+// Maintenance has few operations. A saturated thread hides a device's pauses, so the limit could
+// not be found, and only a known one applies.
+Instant PacedScheduler::get_operation_start_time(size_t class_index) const {
+  if (class_index == kMaintenanceIndex ||
+      (is_thread_saturated() && !operation_limiter_.is_holding(loop_.get_time()))) {
+    return {};
+  }
+  return std::min(operation_bucket_.ready_time,
+                  classes_[class_index].last_start_time + kMaxOperationWait);
 }
 
 void PacedScheduler::set_in_flight_bytes(size_t in_flight_bytes) {
@@ -225,6 +280,9 @@ LimitReason PacedScheduler::get_limit_reason() const {
   if (!has_foreground_load(loop_.get_time())) {
     return LimitReason::kNoForegroundLoad;
   }
+  if (operation_limiter_.is_holding(loop_.get_time())) {
+    return LimitReason::kForegroundLatency;
+  }
   return get_thread_rate() < device_controller_.get_rate() ? LimitReason::kSaturatedThread
                                                            : device_controller_.get_limit_reason();
 }
@@ -240,7 +298,7 @@ Instant PacedScheduler::get_floor_start_time(size_t class_index) const {
   const ClassState& state = classes_[class_index];
   return state.in_flight_bytes <
                  get_in_flight_limit(kMaxCostPerDataByte * options_.floor_rates[class_index])
-             ? state.floor_bucket.ready_time
+             ? std::max(state.floor_bucket.ready_time, get_operation_start_time(class_index))
              : Instant::max();
 }
 
@@ -255,9 +313,9 @@ Instant PacedScheduler::get_shared_start_time(size_t class_index, Instant now) c
   if (in_flight_bytes_ >= get_in_flight_limit(get_rate())) {
     return Instant::max();
   }
-  return class_index == kBackupIndex
-             ? std::max(shared_bucket_.ready_time, backup_bucket_.ready_time)
-             : shared_bucket_.ready_time;
+  return std::max({shared_bucket_.ready_time, queueing_end_time_,
+                   get_operation_start_time(class_index),
+                   class_index == kBackupIndex ? backup_bucket_.ready_time : Instant()});
 }
 
 size_t PacedScheduler::get_in_flight_limit(double rate) const {
@@ -390,6 +448,7 @@ void PacedScheduler::start_step(size_t class_index, Instant now) {
   ClassState& state = classes_[class_index];
   QueuedStep queued = std::move(state.queue.front());
   state.queue.pop_front();
+  state.last_start_time = now;
   state.floor_bucket.expire_credit(
       std::max(queued.submit_time - kMaxBurstDuration, now - kMaxFloorCatchUpDuration));
   // The wait for an idle thread costs no rate.
@@ -412,7 +471,9 @@ void PacedScheduler::charge_floor(size_t class_index, size_t old_bytes, size_t n
 void PacedScheduler::charge_shared_limit(size_t class_index, size_t old_cost, size_t new_cost) {
   const Instant now = loop_.get_time();
   if (is_rate_limited(now)) {
-    device_controller_.record_usage(static_cast<double>(new_cost) - static_cast<double>(old_cost));
+    const double added_bytes = static_cast<double>(new_cost) - static_cast<double>(old_cost);
+    device_controller_.record_usage(added_bytes);
+    thread_controller_.record_usage(added_bytes);
     shared_bucket_.charge_cost(old_cost, new_cost, get_rate(), now);
     if (class_index == kBackupIndex) {
       backup_bucket_.charge_cost(old_cost, new_cost, get_backup_rate(), now);

@@ -8,6 +8,8 @@
 #include "io/event_loop.h"
 #include "sched/background_scheduler.h"
 #include "sched/feedback_controller.h"
+#include "sched/operation_limiter.h"
+#include "sched/thread_rate_controller.h"
 
 namespace steadydisk {
 
@@ -42,8 +44,11 @@ struct PacedSchedulerOptions {
 //
 //   interval = cost / min(device rate, thread rate)
 //
+// A second bucket limits the device operations, also those of the floors. See OperationLimiter.
+//
 // Under foreground load, steps and their continuations run one at a time, when the thread is idle.
 // Only continuations and the floors' steps that have waited too long for that precede requests.
+// While foreground operations queue, only the floors admit steps.
 class PacedScheduler final : public BackgroundScheduler {
  public:
   explicit PacedScheduler(EventLoop& loop, PacedSchedulerOptions options = {});
@@ -54,6 +59,8 @@ class PacedScheduler final : public BackgroundScheduler {
   size_t get_step_bytes() const override;
   size_t get_step_read_count() const override;
   void record_foreground_latency(DeviceOperation operation, Duration latency) override;
+  void record_background_operations(size_t count) override;
+  void expedite_work() override;
   uint64_t get_rate_limit() const override;
   LimitReason get_limit_reason() const override;
 
@@ -85,6 +92,7 @@ class PacedScheduler final : public BackgroundScheduler {
     std::deque<QueuedStep> queue;
     TokenBucket floor_bucket;
     size_t in_flight_bytes = 0;
+    Instant last_start_time;
   };
 
   bool has_foreground_load(Instant now) const { return now < foreground_load_end_time_; }
@@ -95,6 +103,8 @@ class PacedScheduler final : public BackgroundScheduler {
   void set_in_flight_bytes(size_t in_flight_bytes);
   bool was_step_in_flight(Instant time) const;
   bool is_rate_limited(Instant now) const;
+  bool is_thread_saturated() const;
+  Instant get_operation_start_time(size_t class_index) const;
   Instant get_floor_start_time(size_t class_index) const;
   Instant get_shared_start_time(size_t class_index, Instant now) const;
   size_t get_in_flight_limit(double rate) const;
@@ -116,10 +126,15 @@ class PacedScheduler final : public BackgroundScheduler {
   EventLoop& loop_;
   PacedSchedulerOptions options_;
   FeedbackController device_controller_;
+  ThreadRateController thread_controller_;
+  OperationLimiter operation_limiter_;
   std::array<ClassState, kWorkClassCount> classes_;
   std::deque<Continuation> continuations_;
   TokenBucket shared_bucket_;
   TokenBucket backup_bucket_;  // kBackupRead needs credit in both.
+  TokenBucket operation_bucket_;
+  Instant queueing_end_time_;  // Until then, only the floors admit steps.
+  Instant expedited_end_time_;
   size_t in_flight_bytes_ = 0;
   // The latest intervals with a step in flight, oldest first. An open one ends at Instant::max().
   std::deque<std::pair<Instant, Instant>> busy_periods_;

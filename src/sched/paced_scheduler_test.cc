@@ -62,6 +62,11 @@ class NodeModel {
   }
   void set_thread_time_per_byte(Duration duration) { thread_time_per_byte_ = duration; }
 
+  // As blk-throttle does: the operations beyond a time slice's budget wait for the next slice.
+  void set_operation_limit(int64_t rate) { operations_per_slice_ = rate / (1s / kTimeSlice); }
+  // Each background step is then `count` operations of 4 KiB.
+  void set_operations_per_step(size_t count) { operations_per_step_ = count; }
+
   void start_background_work(WorkClass work_class) {
     for (int index = 0; index < 16; ++index) {
       submit_background_step(work_class, /*is_write=*/index % 2 == 0);
@@ -83,7 +88,15 @@ class NodeModel {
     return result;
   }
 
+  double measure_utilization(Duration duration) {
+    const Duration initial_time = process_.get_stall_detector().get_busy_time();
+    world_.run_for(duration);
+    return 1.0 * (process_.get_stall_detector().get_busy_time() - initial_time) / duration;
+  }
+
  private:
+  static constexpr Duration kTimeSlice = 100ms;
+
   void occupy_thread(Duration duration) {
     if (duration == 0ns) {
       return;
@@ -96,6 +109,21 @@ class NodeModel {
   }
 
   void start_operation(bool is_write, size_t size, Device::Completion on_done) {
+    const int64_t slice = world_.get_elapsed_time() / kTimeSlice;
+    if (operations_per_slice_ == 0) {
+      submit_operation(is_write, size, std::move(on_done));
+      return;
+    }
+    next_ticket_ = std::max(next_ticket_, slice * operations_per_slice_);
+    const Duration delay =
+        next_ticket_++ / operations_per_slice_ * kTimeSlice - world_.get_elapsed_time();
+    process_.start_timer(process_.get_time() + std::max<Duration>(delay, 0ns),
+                         [=, this, on_done = std::move(on_done)]() mutable {
+                           submit_operation(is_write, size, std::move(on_done));
+                         });
+  }
+
+  void submit_operation(bool is_write, size_t size, Device::Completion on_done) {
     if (is_write) {
       device_.write(0, {data_.get_slice(0, size)}, Device::Durability::kDurable,
                     std::move(on_done));
@@ -115,14 +143,23 @@ class NodeModel {
   }
 
   void submit_background_step(WorkClass work_class, bool is_write) {
-    const size_t size = scheduler_.get_step_bytes();
+    const size_t count = operations_per_step_;
+    const size_t size = count == 1 ? scheduler_.get_step_bytes() : Device::kDeviceBlockSize;
     scheduler_.submit_step(
-        work_class, size + BackgroundScheduler::kOperationCostBytes, [=, this](auto permit) {
-          occupy_thread(static_cast<int64_t>(size) * thread_time_per_byte_);
-          start_operation(is_write, size, [=, this, permit = std::move(permit)](const Result<>&) {
-            megabytes_[static_cast<size_t>(work_class)] += static_cast<double>(size) / 1e6;
-            submit_background_step(work_class, is_write);
-          });
+        work_class, count * (size + BackgroundScheduler::kOperationCostBytes),
+        [=, this](auto permit) {
+          const auto step =
+              std::make_shared<std::pair<size_t, decltype(permit)>>(count, std::move(permit));
+          occupy_thread(static_cast<int64_t>(count * size) * thread_time_per_byte_);
+          scheduler_.record_background_operations(count);
+          for (size_t index = 0; index < count; ++index) {
+            start_operation(is_write, size, [=, this](const Result<>&) {
+              megabytes_[static_cast<size_t>(work_class)] += static_cast<double>(size) / 1e6;
+              if (--step->first == 0) {
+                submit_background_step(work_class, is_write);
+              }
+            });
+          }
         });
   }
 
@@ -135,6 +172,9 @@ class NodeModel {
   Timer arrival_timer_{process_};
   Timer thread_timer_{process_};
   Duration thread_time_per_byte_{};
+  int64_t operations_per_slice_ = 0;
+  int64_t next_ticket_ = 0;
+  size_t operations_per_step_ = 1;
   Instant busy_end_time_;
   LatencyHistogram write_latencies_;
   LatencyHistogram read_latencies_;
@@ -211,6 +251,71 @@ TEST(PacedSchedulerTest, RateFollowsTheThreadsIdleTimeAndKeepsTheFloor) {
   EXPECT_GT(busy_rate, 40);
   EXPECT_EQ(node.get_scheduler().get_limit_reason(), LimitReason::kSaturatedThread);
   EXPECT_GT(measure_rate(0.1), 0.75 * idle_rate);
+}
+
+TEST(PacedSchedulerTest, RebuildUsesMostOfTheThreadsIdleTime) {
+  NodeModel node;
+  node.set_thread_time_per_byte(2ns);
+  node.set_thread_load(0.6, 20us);
+  measure_loaded_rebuild(node);
+  EXPECT_NEAR(node.measure_utilization(1s), 0.92, 0.02);
+}
+
+TEST(PacedSchedulerTest, FindsTheOperationLimitOfAThrottledDevice) {
+  NodeModel node;
+  node.set_operation_limit(3000);
+  node.set_operations_per_step(8);
+  node.set_foreground_rate(500);
+  const Duration baseline = node.measure_interval(2s).write_p99;
+  node.start_background_work(WorkClass::kRebuild);
+  node.measure_interval(3s);
+  const auto measurement = node.measure_interval(60s);
+  EXPECT_LT(measurement.write_p99, 2 * baseline);
+  EXPECT_GT(measurement.megabytes_per_second[kRebuildIndex] * 1e6 / 4096, 1500);
+  EXPECT_EQ(node.get_scheduler().get_limit_reason(), LimitReason::kForegroundLatency);
+}
+
+TEST(PacedSchedulerTest, StallsDoNotLimitTheOperationsOfFragmentedData) {
+  NodeModel node({DeviceProfile::kFiora});
+  node.set_operations_per_step(8);
+  EXPECT_GT(measure_loaded_rebuild(node).megabytes_per_second[kRebuildIndex], 50);
+}
+
+TEST(PacedSchedulerTest, ExpeditedWorkGetsMoreOfTheDevice) {
+  NodeModel node;
+  const double usual_rate = measure_loaded_rebuild(node).megabytes_per_second[kRebuildIndex];
+  NodeModel::Measurement expedited;
+  for (int count = 0; count < 3; ++count) {
+    node.get_scheduler().expedite_work();
+    expedited = node.measure_interval(1s);
+  }
+  EXPECT_GT(expedited.megabytes_per_second[kRebuildIndex], 1.15 * usual_rate);
+  EXPECT_LT(expedited.write_p99, 1500us);
+}
+
+TEST(PacedSchedulerTest, OnlyTheFloorAdmitsStepsWhileRequestsQueue) {
+  SimulatedWorld world;
+  SimulatedProcess process(world, "node");
+  PacedScheduler scheduler(process);
+  for (int count = 0; count < 10'000; ++count) {
+    scheduler.record_foreground_latency(DeviceOperation::kWrite, 300us);
+  }
+  int step_count = 0;
+  for (int count = 0; count < 1000; ++count) {
+    scheduler.submit_step(WorkClass::kRebuild, 10'000, [&](auto) { ++step_count; });
+  }
+  const auto count_steps = [&](Duration latency) {
+    step_count = 0;
+    for (int count = 0; count < 20; ++count) {
+      scheduler.record_foreground_latency(DeviceOperation::kWrite, latency);
+      scheduler.record_foreground_latency(DeviceOperation::kWrite, latency);
+      world.run_for(100us);
+    }
+    return step_count;
+  };
+  EXPECT_GT(count_steps(300us), 30);
+  EXPECT_LE(count_steps(900us), 12);
+  EXPECT_GT(count_steps(300us), 30);
 }
 
 TEST(PacedSchedulerTest, BackupTakesLittleOfABusyThreadsIdleTime) {

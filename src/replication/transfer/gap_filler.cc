@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr Duration kReviewInterval = 500ms;
+// By then, the fills of a large cluster have ended, except those of its largest groups.
+constexpr Duration kLongFillDuration = 30s;
+constexpr size_t kMaxExpeditedFillCount = 2;
 // Covers the steps that a node has in flight.
 constexpr uint64_t kMinSpaceMarginBytes = 4 << 20;
 
@@ -120,6 +123,7 @@ void GapFiller::start_fill() {
   context_.node.fill_queue.enqueue(context_.self.id, is_critical_, [this] {
     timer_.start(0s, [this] {
       is_admitted_ = true;
+      admission_time_ = std::min(admission_time_, context_.node.get_time());
       list_usable_sources(get_active_scan()).empty() ? retry_later() : update_scan();
     });
   });
@@ -235,6 +239,15 @@ bool GapFiller::has_single_copy() const {
   return std::ranges::count(sources_, true, &Source::is_complete) <= 1;
 }
 
+// The node receives from two sources, so it limits a large group, and with it the whole rebuild.
+// A move has a third complete source, and can wait.
+bool GapFiller::should_expedite_fill() const {
+  const FillQueue& queue = context_.node.fill_queue;
+  return is_admitted_ && context_.node.get_time() - admission_time_ >= kLongFillDuration &&
+         std::ranges::count(sources_, true, &Source::is_complete) < kReplicaCount &&
+         queue.count_active_fills(false) + queue.count_active_fills(true) <= kMaxExpeditedFillCount;
+}
+
 // A fill can wait and run for minutes, during which its group may lose or regain a copy.
 void GapFiller::review_sources() {
   sources_ = answers_;
@@ -242,6 +255,10 @@ void GapFiller::review_sources() {
     count_rare_path<"replication.fill_priority_changed">();
     is_critical_ = !is_critical_;
     context_.node.fill_queue.set_critical(context_.self.id, is_critical_);
+  }
+  if (should_expedite_fill()) {
+    count_rare_path<"replication.fill_expedited">();
+    context_.node.scheduler.expedite_work();
   }
   update_scan();
   send_probes();

@@ -47,6 +47,7 @@ class GapFiller {
   void set_trims_pending(bool is_pending);
   void update_scan();
   bool has_single_copy() const;
+  bool should_expedite_fill() const;
   void review_sources();
   void handle_idle_scan();
   void leave_queue();
@@ -66,7 +67,8 @@ class GapFiller {
   bool is_critical_ = false;
   bool is_suspended_ = true;
   bool is_admitted_ = false;
-  VersionCursor retry_cursor_;  // Of the scan at the last retry.
+  Instant admission_time_ = Instant::max();  // The first.
+  VersionCursor retry_cursor_;               // Of the scan at the last retry.
   Duration retry_delay_;
   Timer timer_;
   Timer review_timer_;  // Pending while the member is in the FillQueue.

@@ -83,6 +83,7 @@ void StoreDevice::write_scattered_blocks(std::vector<BlockWrite> writes, IoClass
     return;
   }
   count_rare_path<"store.shared_flush">();
+  scheduler_.record_background_operations(io_class == IoClass::kBackground ? writes.size() : 0);
   auto finish_flush = [this, io_class, id = start_operation(io_class),
                        on_done = std::move(on_done)]() mutable {
     finish_operation(id, io_class, DeviceOperation::kWrite);
@@ -158,6 +159,7 @@ Device::Completion StoreDevice::make_write_completion(Device::Durability durabil
 
 std::optional<uint64_t> StoreDevice::start_operation(IoClass io_class) {
   if (io_class == IoClass::kBackground) {
+    scheduler_.record_background_operations(1);
     return std::nullopt;
   }
   return foreground_operations_.start_operation(loop_.get_time());
