@@ -6,15 +6,6 @@ namespace {
 
 // Longer than the manager's failure detection, as the restart of a full-size store is.
 constexpr Duration kDowntime = 2s;
-constexpr uint64_t kMaintenanceSeconds = 3600;
-
-void change_node(ClusterRun& run, const std::string& name, proto::ChangeNodes::Action action) {
-  proto::AdminRequest request;
-  request.mutable_change_nodes()->add_names(name);
-  request.mutable_change_nodes()->set_action(action);
-  request.mutable_change_nodes()->set_maintenance_seconds(kMaintenanceSeconds);
-  run.await_request(run.begin_request(request));
-}
 
 // The procedure of docs/operations/nodes.md.
 void restart_in_maintenance(ClusterRun& run, const std::string& name) {

@@ -25,6 +25,7 @@ void run_hot(Report& report, const BenchOptions& options);
 void run_overload(Report& report, const BenchOptions& options);
 void run_gray(Report& report, const BenchOptions& options);
 void run_large(Report& report, const BenchOptions& options);
+void run_terabyte(Report& report, const BenchOptions& options);
 void run_export(Report& report, const BenchOptions& options);
 void run_backup(Report& report, const BenchOptions& options);
 void run_backup_speed(Report& report, const BenchOptions& options);
@@ -44,7 +45,7 @@ struct Scenario {
   bool has_storm_fault;  // Whether is_victim_slow and pauses_second_node apply.
 };
 
-inline constexpr std::array<Scenario, 26> kScenarios = {{
+inline constexpr std::array<Scenario, 27> kScenarios = {{
     {"storm", "Lose a node, snapshot every disk and delete the older snapshots", run_storm, true},
     {"rough", "The storm with packet loss, pauses, black holes, stalls and discards", run_rough,
      false},
@@ -63,6 +64,8 @@ inline constexpr std::array<Scenario, 26> kScenarios = {{
      false},
     {"gray", "Latency while one node has a bad link or little CPU time", run_gray, false},
     {"large", "The rebuild of groups of 1.5 GiB, beside two 64 TiB volumes", run_large, false},
+    {"terabyte", "A restart, deletions, a clone and a rebuild on nodes of 1 TiB", run_terabyte,
+     false},
     {"export", "Latency while four exports run at full speed", run_export, false},
     {"backup", "Latency while every disk is backed up each minute", run_backup, false},
     {"backup-speed", "One backup and restore, against export and import", run_backup_speed, false},

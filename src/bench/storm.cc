@@ -99,6 +99,15 @@ StormEvents run_storm_phase(ClusterRun& run, const BenchOptions& options,
   return events;
 }
 
+void change_node(ClusterRun& run, const std::string& name, proto::ChangeNodes::Action action) {
+  constexpr uint64_t kMaintenanceSeconds = 3600;
+  proto::AdminRequest request;
+  request.mutable_change_nodes()->add_names(name);
+  request.mutable_change_nodes()->set_action(action);
+  request.mutable_change_nodes()->set_maintenance_seconds(kMaintenanceSeconds);
+  run.await_request(run.begin_request(request));
+}
+
 void wait_for_rebuild_start(ClusterRun& run, uint64_t initial_bytes) {
   if (!run.wait_until(
           [&] { return run.get_latest_sample().rebuild_received_bytes > initial_bytes; },

@@ -41,6 +41,8 @@ StormEvents run_storm_phase(
     ClusterRun& run, const BenchOptions& options, std::optional<int> fault_signal,
     const std::function<void()>& on_rebuild = [] {});
 
+void change_node(ClusterRun& run, const std::string& name, proto::ChangeNodes::Action action);
+
 // Waits until the cluster's count of rebuilt bytes exceeds `initial_bytes`, or aborts the run.
 void wait_for_rebuild_start(ClusterRun& run, uint64_t initial_bytes);
 

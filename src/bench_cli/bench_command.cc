@@ -189,7 +189,8 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
                     "Compare the goodput with this peak, if the measured one is lower")
         ->check(make_range_validator(0, 1e9));
   }
-  if (scenario.run == bench::run_storm || scenario.run == bench::run_aged) {
+  if (scenario.run == bench::run_storm || scenario.run == bench::run_aged ||
+      scenario.run == bench::run_terabyte) {
     command.add_flag_callback(
         "--no-baselines", [&options] { options.has_baselines = false; },
         "Skip the separate clusters that some targets compare with");

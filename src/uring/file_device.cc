@@ -18,6 +18,7 @@
 #include "posix/descriptor.h"
 #include "posix/files.h"
 #include "uring/ring.h"
+#include "uring/sparse_file.h"
 
 namespace steadydisk {
 namespace {
@@ -301,8 +302,15 @@ int64_t FileDevice::execute_request(const Request& request) const {
       result = preadv(file_->get(), vectors.data(), vectors.size(), request.transfer.offset);
       break;
     case Request::Kind::kWrite:
-      result = pwritev2(file_->get(), vectors.data(), vectors.size(), request.transfer.offset,
-                        request.write_flags);
+      if (const std::optional<ssize_t> sparse_result =
+              is_memory_backed_
+                  ? write_sparse_blocks(file_->get(), size_, vectors, request.transfer.offset)
+                  : std::nullopt) {
+        result = *sparse_result;
+      } else {
+        result = pwritev2(file_->get(), vectors.data(), vectors.size(), request.transfer.offset,
+                          request.write_flags);
+      }
       break;
     case Request::Kind::kFlush:
       result = fdatasync(file_->get());

@@ -126,6 +126,18 @@ def test_burst_has_its_rate_against_the_previous_release(directory: Path) -> Non
     assert 2 * 400 < phases["bursts"]["iops"] < 1.2 * 1600
 
 
+def test_terabyte_scenario_generates_stores_and_runs_every_event():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        with start_bench("terabyte", "--scale", "0.002", "--directory", directory) as bench:
+            report = read_report(bench, expected_status=0)
+        assert_cluster_removed(Path(directory))
+    assert report["correctness"]["verified_bytes"] > 0
+    assert report["measurements"]["fullness_percent"] > 75
+    for name in ("clone_mb_per_second", "rebuild_mb_per_second_per_survivor"):
+        assert report["measurements"][name] > 0
+        assert report["measurements"]["sequential_" + name] > 0
+
+
 def test_control_plane_scenario_completes_every_step(directory):
     with start_bench("control-plane", "--scale", "0.01", "--nights", "8",
                      "--directory", directory) as bench:

@@ -11,6 +11,8 @@
 #include "bench/load/vhost_user_transport.h"
 #include "config/units.h"
 #include "group/layout.h"
+#include "posix/files.h"
+#include "uring/sparse_file.h"
 
 namespace steadydisk::bench {
 namespace {
@@ -38,7 +40,36 @@ std::string encode_uri_path(const std::string& path) {
   return text;
 }
 
+// Creates the nodes' files before their first start.
+Result<LocalCluster> start_sparse_cluster(const std::filesystem::path& directory,
+                                          ClusterOptions options, uint64_t capacity_bytes) {
+  options.node_settings["capacity"] = std::to_string(capacity_bytes);
+  options.is_control_plane_only = true;
+  return LocalCluster::start_cluster(directory, options)
+      .and_then([&](const LocalCluster& cluster) -> Result<LocalCluster> {
+        for (const ClusterProcess& process : cluster.list_processes()) {
+          const auto create_store = [&] {
+            return create_sparse_file(get_store_path(process), capacity_bytes);
+          };
+          if (process.role != "node") {
+            continue;
+          }
+          if (Result<> result =
+                  create_private_directory(*process.data_directory).and_then(create_store);
+              !result) {
+            return tl::unexpected(result.error());
+          }
+        }
+        options.is_control_plane_only = false;
+        return LocalCluster::start_cluster(directory, options);
+      });
+}
+
 }  // namespace
+
+std::filesystem::path get_store_path(const ClusterProcess& node) {
+  return node.data_directory.value() / "store.data";
+}
 
 void remove_cluster(Report& report, const BenchOptions& options,
                     const std::filesystem::path& directory) {
@@ -121,9 +152,12 @@ void ClusterRun::start_cluster() {
   }
   const uint64_t memory_bytes = (shape_.node_count + shape_.gateway_count) * kProcessMemoryBytes +
                                 get_sample_memory_bytes(options_);
+  const bool is_sparse = shape_.sparse_store_bytes != 0;
+  const uint64_t store_bytes = is_sparse ? shape_.sparse_store_bytes : shape_.capacity_bytes;
   const auto directory =
-      check_available_space(parent, shape_.node_count * shape_.capacity_bytes, memory_bytes)
-          .and_then([&] { return create_temporary_directory(parent); });
+      check_available_space(parent, shape_.node_count * store_bytes, memory_bytes).and_then([&] {
+        return create_temporary_directory(parent);
+      });
   if (!check_result(directory)) {
     return;
   }
@@ -133,20 +167,22 @@ void ClusterRun::start_cluster() {
   }
   begin_step(fmt::format("starting {} nodes with profile {} in {}", shape_.node_count,
                          shape_.device_profile, directory_.string()));
-  auto cluster =
-      LocalCluster::start_cluster(directory_, {.node_count = shape_.node_count,
-                                               .nodes_per_host = shape_.nodes_per_host,
-                                               .rack_count = shape_.rack_count,
-                                               .gateway_count = shape_.gateway_count,
-                                               .capacity_bytes = shape_.capacity_bytes,
-                                               .device_profile = shape_.device_profile,
-                                               .has_tls = options_.has_tls,
-                                               .is_encrypted = options_.is_encrypted,
-                                               .node_settings = shape_.node_settings,
-                                               .gateway_settings = options_.gateway_settings,
-                                               .manager_settings = options_.manager_settings,
-                                               .program_path = options_.program_path,
-                                               .hosts = shape_.hosts});
+  const ClusterOptions cluster_options{.node_count = shape_.node_count,
+                                       .nodes_per_host = shape_.nodes_per_host,
+                                       .rack_count = shape_.rack_count,
+                                       .gateway_count = shape_.gateway_count,
+                                       .capacity_bytes = store_bytes,
+                                       .device_profile = shape_.device_profile,
+                                       .has_tls = options_.has_tls,
+                                       .is_encrypted = options_.is_encrypted,
+                                       .node_settings = shape_.node_settings,
+                                       .gateway_settings = options_.gateway_settings,
+                                       .manager_settings = options_.manager_settings,
+                                       .program_path = options_.program_path,
+                                       .hosts = shape_.hosts};
+  auto cluster = is_sparse
+                     ? start_sparse_cluster(directory_, cluster_options, shape_.capacity_bytes)
+                     : LocalCluster::start_cluster(directory_, cluster_options);
   if (!check_result(cluster)) {
     return;
   }

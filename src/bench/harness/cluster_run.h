@@ -18,6 +18,8 @@ namespace steadydisk::bench {
 void remove_cluster(Report& report, const BenchOptions& options,
                     const std::filesystem::path& directory);
 
+std::filesystem::path get_store_path(const ClusterProcess& node);
+
 // A LoadRun against a temporary local cluster. Volume "disk-N" is the generator's disk N.
 class ClusterRun : public LoadRun {
  public:

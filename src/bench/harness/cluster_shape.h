@@ -17,6 +17,8 @@ struct ClusterShape {
   uint32_t nodes_per_host = 1;
   uint32_t rack_count = 0;
   uint64_t capacity_bytes = 0;  // Of each node.
+  // If not zero, the stores are sparse files, each of which is expected to need this much.
+  uint64_t sparse_store_bytes = 0;
   std::string device_profile;
   uint32_t gateway_count = 4;
   uint32_t disk_count = 0;
