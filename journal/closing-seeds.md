@@ -34,3 +34,18 @@ None showed lost data or a wrong byte, but a failing run stops before its final 
 | 7003865, 7020645 | Replicas | One voter keeps a version that no read can return. | A [known issue](bug-freed-previous-version.md). |
 | 7015414 | Status | The checker missed a disk's resume of 2 ms, by the log. | [Not fixed](bug-tracker-misses-short-resume.md). |
 | 8004567 | Availability | A second restore kept an abandoned group. | A [known issue](bug-restore-misses-late-replacement.md). |
+
+## After release 0.4.0
+
+Five of 36,000 new seeds failed at 291fcd64. None lost data or returned a wrong byte. The last three need `--feature tail_rot --feature stalling_disks`.
+
+| Seed | Checker | Trace | Outcome |
+| --- | --- | --- | --- |
+| 104001049 | Replicas | The cluster had been finalized to version 5 before any fault. After a power loss, the writes 185 to 187 to blocks 81920 and 81921 were lost. Both members had the same current versions, and both retained block 81921 of write 184 for the doubt of 187. One also retained block 81920 of write 184, since its own doubt of 185 names that index, while the other has those contents in its substitute. | The checker was wrong. It excuses such a version by its index, and so also removed block 81921 from one member's list, but not from the other's. It now excuses only a version that the other member lacks, and the seed passes to its end. |
+| 104011111 | Progress | At cluster version 2, a voter is silent. Write 117 to block 1 is unreadable on one survivor. So is its predecessor 113, which the other survivor, at index 102, never received. | The [wait that version 2 cannot avoid](bug-unknown-previous-version.md#no-fix-exists-for-those-at-cluster-version-2). |
+| 107000006 | Progress | At version 2, a voter is silent. Write 48 to block 6 is unreadable on the spare, and the block's previous contents are in doubt. | The same |
+| 107000316 | Progress | At version 2, a voter is silent. Write 250 to block 22 is unreadable, and so is its predecessor 242, which is in doubt. | The same |
+| 107000904 | Progress | At version 2, a voter is silent. Write 17 to blocks 8 and 9 is unreadable, and its predecessor 15 is corrupt. | The same |
+
+A temporary log line showed that the last three withhold a substitute thousands of times, and that the member has no gap. From version 4 on it would name the previous versions and serve, so that cause ends with the old versions.
+The first stall replays only in the `release` build, and was traced from its messages.

@@ -40,13 +40,18 @@ bool is_previous_index(const GroupHead& head, LogIndex doubtful_index, LogIndex 
 
 // While a block of a doubtful write is lost, a member with its own substitute for that write
 // retains every replaced version that has a previous index. `other` has the previous contents in
-// its substitute instead. Returns the remaining versions: the intact and the lost ones.
+// its substitute instead, unless another doubt makes it retain the version too. Returns the
+// remaining versions: the intact and the lost ones.
 std::array<std::vector<BlockVersion>, 2> list_shared_versions(const ReplicaSummary& replica,
-                                                              const GroupHead& other) {
+                                                              const ReplicaSummary& other) {
   const auto is_retained_for_doubt = [&](const BlockVersion& version) {
+    if (std::ranges::count(other.versions, version) > 0 ||
+        std::ranges::count(other.lost_versions, version) > 0) {
+      return false;
+    }
     return std::ranges::any_of(replica.lost_versions, [&](const BlockVersion& lost) {
       if (!is_previous_index(replica.state.head, lost.index, version.index) ||
-          is_previous_index(other, lost.index, version.index)) {
+          is_previous_index(other.state.head, lost.index, version.index)) {
         return false;
       }
       const std::optional<LogIndex> successor = find_successor(replica, version);
@@ -74,8 +79,7 @@ Violation compare_replica(const ReplicaSummary& replica, const ReplicaSummary& r
   }
   if (replica.state.head.position != reference.state.head.position ||
       replica.state.snapshots != reference.state.snapshots ||
-      list_shared_versions(replica, reference.state.head) !=
-          list_shared_versions(reference, replica.state.head)) {
+      list_shared_versions(replica, reference) != list_shared_versions(reference, replica)) {
     return fmt::format("{} differs from {}", format_replica(replica), format_replica(reference));
   }
   return std::nullopt;

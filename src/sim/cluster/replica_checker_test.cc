@@ -73,6 +73,23 @@ TEST_F(ReplicaCheckerTest, DoubtOfALostWriteExcusesNoVersionThatAReadCanReturn) 
   EXPECT_THAT(compare_with_extra_version(0, 1), Optional(HasSubstr("differs")));
 }
 
+// The write with index 1 has blocks 7 and 8. Every member's doubt of block 8 names it, and one
+// member's doubt of block 7.
+TEST_F(ReplicaCheckerTest, ComparesAVersionThatAnotherDoubtRetainsOnEveryMember) {
+  for (ReplicaSummary& replica : replicas) {
+    replica.lost_versions = {{.blocks = {7, 1}, .index = 2}, {.blocks = {8, 1}, .index = 3}};
+    replica.versions.push_back({.blocks = {8, 1}, .index = 1});
+    replica.state.head.doubtful_writes.push_back(
+        {.position = {1, 3}, .blocks = {8, 1}, .doubt = {.previous_indexes = {1}}});
+  }
+  replicas[2].versions.push_back({.blocks = {7, 1}, .index = 1});
+  replicas[2].state.head.doubtful_writes.push_back(
+      {.position = {1, 2}, .blocks = {7, 1}, .doubt = {.previous_indexes = {1}}});
+  EXPECT_EQ(compare_replicas(replicas), std::nullopt);
+  replicas[1].versions.back().checksum += 1;
+  EXPECT_THAT(compare_replicas(replicas), Optional(HasSubstr("differs")));
+}
+
 TEST_F(ReplicaCheckerTest, RejectsABlockThatIsLostOnOnlyOneMember) {
   replicas[2].lost_versions = std::exchange(replicas[2].versions, {});
   EXPECT_THAT(compare_replicas(replicas), Optional(HasSubstr("differs")));
