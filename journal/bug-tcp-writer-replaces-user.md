@@ -50,6 +50,21 @@ input until T, so it must refuse a detach in both or in neither. Only a bound on
 `reconnect-delay`. Covering it means `--force` for a day after each reload with a TCP client. The fix covers every T that a running QEMU with a working network has.
 
 **Test.** `test_retrying_qemu_stays_a_user_after_another_tcp_client_has_written` and `TcpUserTest`.
-`TcpUserTest.ClientThatMissesItsRetriesOutlastsAnotherWriterOfItsHost` is an expected failure.
 
 **Cost.** If a client has reconnected after an outage and ended, an unforced detach is refused until 20 s after the gateway's start.
+
+## A writer long before or after the close
+
+**How it showed.** Any writer of the host replaced a user that had closed its socket, also a day later, or one that had been connected all along. So the stopped client above lost its
+protection to a tool that ran at any time.
+
+**Fix.** A client reconnects with its close, or at an attempt at most 16 s later. A connection now counts only if it began within 20 s of the close's discovery. The first version
+also required the close to come first. A reading of `test_tcp_client_that_reads_between_reloads_counts_once` refuted that: libnbd's users can open the new handle before they drop the old one.
+
+**Cost.** A client that is cut off for over 20 s after its close, and then reconnects, counts for 24 h. So does one that ends instead of reconnecting, as before.
+
+**What remains.** "A closes, reconnects at once, writes and ends" is every normal reconnection. "A closes and is stopped, and B connects at once, writes and ends" gives the gateway the same bytes at
+the same times, if both run one program with the host's certificate. A gateway that refuses the second detach therefore refuses the first, for a day after each restart or reload. Operators would then always pass
+`--force`, which protects no client. `TcpUserTest.StoppedClientOutlastsAWriterThatConnectsDuringItsRetries` is the expected failure.
+
+**Test.** `ClientThatMissesItsRetriesOutlastsAnotherWriterOfItsHost` passes. `WriterReplacesOnlyAUserThatHasClosedItsConnection` had asserted the opposite for a writer an hour after the close, and now writes at once.

@@ -23,23 +23,6 @@ bool has_same_host(const proto::ExportUser& awaited, const proto::ExportUser& us
          !awaited.is_replaced() && (awaited.host().empty() || awaited.host() == user.host());
 }
 
-// Replaces one of `awaited_users` whose reconnection `user` can be.
-bool replace_awaited_user(std::vector<proto::ExportUser>& awaited_users,
-                          const proto::ExportUser& user, bool may_retry) {
-  const auto replaced = std::ranges::find_if(awaited_users, [&](const proto::ExportUser& awaited) {
-    return has_same_host(awaited, user) && awaited.socket_id().empty();
-  });
-  if (replaced == awaited_users.end()) {
-    return false;
-  }
-  if (may_retry) {
-    replaced->set_is_replaced(true);
-  } else {
-    awaited_users.erase(replaced);
-  }
-  return true;
-}
-
 }  // namespace
 
 std::shared_ptr<const proto::ExportUser> ExportUsers::add_connection(const ExportUse& use,
@@ -57,7 +40,7 @@ std::shared_ptr<const proto::ExportUser> ExportUsers::add_connection(const Expor
   }
   if (std::ranges::any_of(awaited_users_,
                           [&](const auto& awaited) { return has_same_host(awaited, *user); })) {
-    candidates_.emplace(&*user, false);
+    candidates_.emplace(&*user, Candidate{client.socket_id.empty() ? Instant() : get_time()});
   }
   const auto is_same_user = [&](const proto::ExportUser& awaited) {
     return awaited.token() == use.token && awaited.process_id() == client.process_id &&
@@ -86,14 +69,14 @@ std::shared_ptr<const proto::ExportUser> ExportUsers::add_connection(const Expor
 
 void ExportUsers::record_first_mutation(const proto::ExportUser& user) {
   if (const auto candidate = candidates_.find(&user); candidate != candidates_.end()) {
-    candidate->second = true;
+    candidate->second.has_mutated = true;
     replace_reconnected_users();
   }
 }
 
 void ExportUsers::replace_reconnected_users() {
   if (std::erase_if(candidates_, [this](const auto& candidate) {
-        return candidate.second && replace_user(*candidate.first);
+        return candidate.second.has_mutated && replace_user(*candidate.first);
       }) > 0) {
     on_change();
   }
@@ -105,7 +88,30 @@ bool ExportUsers::replace_user(const proto::ExportUser& user) {
       detect_closed_socket(awaited);
     }
   }
-  return replace_awaited_user(awaited_users_, user, retry_deadlines_.contains(user.token()));
+  return replace_awaited_user(awaited_users_, user);
+}
+
+bool ExportUsers::replace_awaited_user(std::vector<proto::ExportUser>& awaited_users,
+                                       const proto::ExportUser& user) const {
+  // A client that reconnects does so with its close, or at one of its next attempts.
+  const auto close_time = close_times_.find(user.token());
+  const bool is_near_close =
+      close_time != close_times_.end() &&
+      std::chrono::abs(candidates_.at(&user).start_time - close_time->second) < kClientRetryTimeout;
+  const auto replaced = std::ranges::find_if(awaited_users, [&](const proto::ExportUser& awaited) {
+    // A user without a time has had no socket id, so its close cannot be found.
+    return has_same_host(awaited, user) && awaited.socket_id().empty() &&
+           (is_near_close || !awaited.has_connected_nanoseconds());
+  });
+  if (replaced == awaited_users.end()) {
+    return false;
+  }
+  if (retry_deadlines_.contains(user.token())) {
+    replaced->set_is_replaced(true);
+  } else {
+    awaited_users.erase(replaced);
+  }
+  return true;
 }
 
 // After kClosedSocketLifetime, a missing socket says nothing about its client.
@@ -121,6 +127,7 @@ void ExportUsers::detect_closed_socket(proto::ExportUser& awaited) {
 
 // A client connects as soon as it has closed its socket, and waits only after a failed attempt.
 void ExportUsers::start_retry_timeout(const proto::ExportUser& awaited) {
+  close_times_[awaited.token()] = get_time();
   if (std::ranges::none_of(candidates_, [&](const auto& candidate) {
         return has_same_host(awaited, *candidate.first);
       })) {
@@ -149,8 +156,8 @@ void ExportUsers::fill_state(proto::GatewayState& state) const {
   // A reader and the user that it would replace count once, because a successor's client replaces
   // only one.
   std::vector<proto::ExportUser> awaited_users = awaited_users_;
-  for (const auto& [user, has_mutated] : candidates_) {
-    replace_awaited_user(awaited_users, *user, retry_deadlines_.contains(user->token()));
+  for (const auto& [user, candidate] : candidates_) {
+    replace_awaited_user(awaited_users, *user);
   }
   state.mutable_users()->Add(awaited_users.begin(), awaited_users.end());
 }

@@ -35,8 +35,9 @@ class ExportUsers {
   std::shared_ptr<const proto::ExportUser> add_connection(const ExportUse& use,
                                                           const ClientAddress& client);
   // A TCP connection has no identity, and any tool may open and read an export. So it replaces one
-  // awaited user of its host only once it has mutated, and that user has closed its own connection.
-  // A user that closed it without opening another stays for kClientRetryTimeout in any case.
+  // awaited user of its host only once it has mutated, and only if that user has closed its own
+  // connection within kClientRetryTimeout before or after this one began.
+  // A user that closed it without opening another stays for that time in any case.
   // `user` is a result of add_connection().
   void record_first_mutation(const proto::ExportUser& user);
   // `import_connections` adds a predecessor's connections. Each stands only for its own user.
@@ -52,12 +53,22 @@ class ExportUsers {
   void retain_awaited_users(const std::set<ExportToken>& tokens) {
     std::erase_if(awaited_users_,
                   [&](const proto::ExportUser& user) { return !tokens.contains(user.token()); });
+    std::erase_if(close_times_, [&](const auto& entry) { return !tokens.contains(entry.first); });
   }
 
  private:
+  // A TCP connection that may still replace an awaited user.
+  struct Candidate {
+    Instant start_time;
+    bool has_mutated = false;
+  };
+
   void replace_reconnected_users();
   // Returns false if `user` can be the reconnection of no awaited user.
   bool replace_user(const proto::ExportUser& user);
+  // Replaces one of `awaited_users` whose reconnection the candidate `user` can be.
+  bool replace_awaited_user(std::vector<proto::ExportUser>& awaited_users,
+                            const proto::ExportUser& user) const;
   void detect_closed_socket(proto::ExportUser& awaited);
   // Call when `awaited` is found to have closed its socket.
   void start_retry_timeout(const proto::ExportUser& awaited);
@@ -65,8 +76,9 @@ class ExportUsers {
 
   std::list<proto::ExportUser> connected_users_;
   std::vector<proto::ExportUser> awaited_users_;
-  // The TCP connections that may still replace an awaited user, and whether each has mutated.
-  std::map<const proto::ExportUser*, bool> candidates_;
+  std::map<const proto::ExportUser*, Candidate> candidates_;
+  // By export: when an awaited user was last found to have closed its socket.
+  std::map<ExportToken, Instant> close_times_;
   // The exports with a client that may be between two connection attempts.
   std::map<ExportToken, Instant> retry_deadlines_;
   Instant reconnection_deadline_;

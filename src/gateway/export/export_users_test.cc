@@ -97,8 +97,19 @@ TEST_F(TcpUserTest, WriterReplacesOnlyAUserThatHasClosedItsConnection) {
   open_ids.clear();
   advance_time(1s);
   EXPECT_EQ(users.get_awaited_users().size(), 1);
+  count_users_after_write();
+  advance_time(kClientRetryTimeout);
+  EXPECT_THAT(users.get_awaited_users(), IsEmpty());
+}
+
+TEST_F(TcpUserTest, WriterThatConnectedLongBeforeTheCloseIsNoReconnection) {
+  const auto writer = connect_client("writer");
+  users.record_first_mutation(*writer);
+  advance_time(kClientRetryTimeout);
+  open_ids.erase("idle");
+  advance_time(1s);
   advance_time(1h);
-  EXPECT_EQ(count_users_after_write(), 0);
+  EXPECT_EQ(users.get_awaited_users().size(), 1);
 }
 
 TEST_F(TcpUserTest, ClientThatHasYetToReconnectOutlastsAnotherWriterOfItsHost) {
@@ -147,12 +158,20 @@ TEST_F(TcpUserTest, ClientThatReconnectsBetweenRestartsCountsOnceAfterTheRetryTi
 }
 
 // The gateway gets the same input from a reconnection, so a fix needs an identity of the client.
+TEST_F(TcpUserTest, StoppedClientOutlastsAWriterThatConnectsDuringItsRetries) {
+  open_ids.clear();
+  advance_time(1s);
+  count_users_after_write();
+  advance_time(kClientRetryTimeout);
+  run_expected_failure([&] { EXPECT_EQ(users.get_awaited_users().size(), 1); });
+}
+
 TEST_F(TcpUserTest, ClientThatMissesItsRetriesOutlastsAnotherWriterOfItsHost) {
   open_ids.clear();
   advance_time(1s);
   advance_time(kClientRetryTimeout);
   ASSERT_EQ(users.get_awaited_users().size(), 1);
-  run_expected_failure([&] { EXPECT_EQ(count_users_after_write(), 1); });
+  EXPECT_EQ(count_users_after_write(), 1);
 }
 
 TEST_F(TcpUserTest, ExpiredSocketIsNoEvidenceOfAClose) {
