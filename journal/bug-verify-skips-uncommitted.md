@@ -25,8 +25,11 @@ is now evidence only if it references a pack of that job. So a member without ch
 has compacted, gets only the warning once the catalog has forgotten it. Test:
 `AttemptTest.IncrementOfARetryDoesNotMakeTheInterruptedAttemptDamage`.
 
-**Why the warning remains.** A group's job of 0.3.0 writes its members, then the commit, and nothing else. So a job that dies before its commit leaves the same objects as one
+**Backups of 0.3.0.** A group's job of 0.3.0 writes its members, then the commit, and nothing else. So a job that dies before its commit leaves the same objects as one
 whose commit is lost. The catalog of 0.3.0 has only each volume's newest backup, which is already used. If the next backup is full, it has no trace of its predecessor either,
 and no rule can fail for only one of the two histories. Failing for both is the bug of the second finding: one interrupted job would fail every `verify` until a prune passes it.
 Another member's increment could show the loss for a member without changes, but a `verify` that includes that member already fails.
-`AttemptTest.VerificationFailsForALostGroupCommitWithoutAnyRecord` is the expected failure.
+
+A warning with exit status 0 is the wrong one of the two errors, since a script then keeps relying on a backup that cannot be restored. So `verify` now fails for such a member, unless it is
+[known to be newer](bug-unindexed-backups.md#refusal) than 0.3.0, the catalog has its failure, or its snapshot has another backup. It marks no damage, so no backup becomes full, and `backup prune --id` ends the
+failure. The test is `AttemptTest.VerificationFailsForALostGroupCommitWithoutAnyRecord`.

@@ -240,7 +240,8 @@ Result<> restore_all(const CommandContext& context, const JobArguments& argument
   }
   return run_jobs(context, arguments, start)
       .and_then([&] { return check_groups_complete(*page, *volumes); })
-      .and_then([&] { return check_no_volume_is_hidden(*page, *volumes); });
+      .and_then([&] { return check_no_volume_is_hidden(*page, *volumes); })
+      .and_then([&] { return check_listing_is_verified(context, arguments.repository, *page); });
 }
 
 Result<> run_restore(const CommandContext& context, const JobArguments& arguments) {

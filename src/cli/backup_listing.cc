@@ -43,6 +43,7 @@ Result<proto::BackupPage> fetch_snapshot_backups(const CommandContext& context,
   selections.Add()->set_snapshot(snapshot);
   return fetch_backup_pages(context, repository, selections).map([](const proto::BackupPage& both) {
     proto::BackupPage page;
+    page.set_may_omit_lineages(both.may_omit_lineages());
     std::set<std::string> ids;
     for (const auto* infos : {&both.backups(), &both.unusable_backups()}) {
       for (const proto::BackupInfo& info : *infos) {
@@ -73,6 +74,32 @@ Result<> check_no_volume_is_hidden(const proto::BackupPage& page,
     }
   }
   return {};
+}
+
+Result<> check_listing_is_verified(const CommandContext& context, const std::string& repository,
+                                   const proto::BackupPage& page) {
+  if (!page.may_omit_lineages()) {
+    return {};
+  }
+  proto::AdminRequest request;
+  request.mutable_change_repositories();
+  std::string command = "steadydisk repository add " + repository;
+  const proto::AdminReply reply = context.send_request(request).value_or(proto::AdminReply());
+  for (const proto::Repository& record : reply.repositories()) {
+    if (record.name() == repository) {
+      command += " " + record.url();
+      command += record.endpoint().empty() ? "" : " --endpoint " + record.endpoint();
+      command += record.region().empty() ? "" : " --region " + record.region();
+      command +=
+          record.lock_seconds() == 0 ? "" : fmt::format(" --lock {}s", record.lock_seconds());
+    }
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "every listed volume is restored, but others may be missing: repository '{}' "
+                    "may have backups of release 0.3.0, which its index lacks. If the server's "
+                    "listings are consistent, none is missing; confirm that with `{} "
+                    "--trust-listings`",
+                    repository, command);
 }
 
 Result<> check_groups_complete(const proto::BackupPage& page, const proto::AdminReply& volumes) {

@@ -24,4 +24,8 @@ Result<> check_groups_complete(const proto::BackupPage& page, const proto::Admin
 // Fails if `page` has an unreadable backup of a volume that neither exists nor has another backup.
 Result<> check_no_volume_is_hidden(const proto::BackupPage& page, const proto::AdminReply& volumes);
 
+// Fails if the listing of `page` may have omitted a volume unnoticed.
+Result<> check_listing_is_verified(const CommandContext& context, const std::string& repository,
+                                   const proto::BackupPage& page);
+
 }  // namespace steadydisk

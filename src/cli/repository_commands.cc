@@ -16,6 +16,7 @@ struct RepositoryArguments {
   std::string region;
   Duration lock_duration{};
   bool accepts_empty_directory = false;
+  bool trusts_listings = false;
 };
 
 Result<> send_change(const CommandContext& context, const proto::ChangeRepositories& change) {
@@ -54,6 +55,7 @@ Result<> run_add(const CommandContext& context, const RepositoryArguments& argum
   repository.set_url(arguments.url);
   repository.set_endpoint(arguments.endpoint);
   repository.set_region(arguments.region);
+  repository.set_trusts_listings(arguments.trusts_listings);
   repository.set_lock_seconds(std::chrono::ceil<std::chrono::seconds>(arguments.lock_duration) /
                               1s);
   return send_change(context, change);
@@ -98,6 +100,10 @@ void add_repository_commands(CLI::App& app, CommandContext& context) {
   add.add_flag("--accept-empty", arguments->accepts_empty_directory,
                "Confirm that the directory of an existing repository has been emptied, and is "
                "mounted on every worker");
+  add.add_flag(
+      "--trust-listings", arguments->trusts_listings,
+      "Confirm that the server's listings omit no object, which steadydisk cannot check in "
+      "a repository from before release 0.5.0");
   context.add_command(group, "list", "List the repositories",
                       [&context] { return send_change(context, {}); });
 }

@@ -72,6 +72,8 @@ class Lineage {
   // By key, and thus by ascending job number.
   const std::map<std::string, LineageObject>& get_objects() const { return objects_; }
   const IntervalSet& get_pruned_jobs() const { return pruned_jobs_; }
+  // The jobs that a cumulative tombstone has either covered, or kept as backups.
+  const IntervalSet& get_examined_jobs() const { return examined_jobs_; }
   // An error if a corrupt tombstone was skipped. It must not prevent a restore.
   const Result<>& get_tombstone_status() const { return tombstone_status_; }
   // The ascending ids of the jobs that have a manifest and are not pruned.

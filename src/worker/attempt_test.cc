@@ -124,6 +124,8 @@ class AttemptTest : public testing::Test {
       return name && name->job.number == number;
     };
   }
+  // The fixture's backups have no index, so a prune otherwise keeps their packs.
+  void trust_listings() { assignment_.mutable_repository()->set_trusts_listings(true); }
   proto::LineageState& get_state() { return (*assignment_.mutable_lineages())[lineage_]; }
   std::string get_manifest_key(uint64_t number) { return format_object_key({{lineage_, number}}); }
 
@@ -315,6 +317,7 @@ TEST_F(AttemptTest, RemovalOfALostBackupUsesTheReserve) {
 }
 
 TEST_F(AttemptTest, MemberThatFreesNoSpaceBlocksNoOtherMemberInAFullBucket) {
+  trust_listings();
   ASSERT_TRUE(write_image(store_, repository::make_request({peer_, 4}, 0, 2), {}, {9, 4}));
   store_.max_object_count = 0;
   assign_prune(proto::JobAssignment::REMOVE);
@@ -327,6 +330,7 @@ TEST_F(AttemptTest, MemberThatFreesNoSpaceBlocksNoOtherMemberInAFullBucket) {
 }
 
 TEST_F(AttemptTest, RetriedPruneUsesTheReserveThatAnIdleMemberWritesAgain) {
+  trust_listings();
   assignment_.mutable_repository()->set_url("file:///r");
   ASSERT_TRUE(reserve_prune_space(assignment_.repository(), store_));
   const size_t full_count = store_.objects.size();
@@ -636,6 +640,7 @@ TEST_F(CorruptMetadataTest, FourthVerificationReportsACorruptGroupCommit) {
 
 TEST_F(AttemptTest, FailingReadsOfAnUnwrittenCommitMarkNoBackup) {
   write_member({lineage_, 4}, 4, "4");
+  get_state().add_failed_job_numbers(4);
   assignment_.set_failure_count(3);
   ASSERT_EQ(verify_volume().error(), "");
   store_.unreadable_key = repository::format_group_commit_key("4");
@@ -780,6 +785,8 @@ TEST_F(AttemptTest, IncrementOfARetryDoesNotMakeTheInterruptedAttemptDamage) {
   }
   ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 6}, 5, 2), {9, 5}, {6, 5}));
   ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 7}, {5}, 0));
+  EXPECT_THAT(verify_volume().damaged_backup_ids(), IsEmpty());
+  get_state().set_first_indexed_job_number(4);
   EXPECT_EQ(verify_volume().error(), "");
 }
 
@@ -795,7 +802,21 @@ TEST_F(AttemptTest, VerificationFailsForALostGroupCommitWithoutAnyRecord) {
   ASSERT_TRUE(repository::prune_lineage(store_, {lineage_, 4}, {3}, 0));
   store_.objects.erase("groups/2");
   const proto::JobResult result = verify_volume();
-  run_expected_failure([&] { EXPECT_NE(result.error(), ""); });
+  EXPECT_THAT(result.error(), HasSubstr("backup prune --id " + lineage_ + "/2"));
+  EXPECT_THAT(result.damaged_backup_ids(), IsEmpty());
+  EXPECT_EQ(result.totals().backup_count(), 1);
+  assign_prune(proto::JobAssignment::SELECT_AND_REMOVE).add_removals()->set_id(lineage_ + "/2");
+  ASSERT_EQ(run_attempt().error(), "");
+  EXPECT_EQ(verify_volume().error(), "");
+}
+
+TEST_F(AttemptTest, VerificationOnlyWarnsOfAnUncommittedJobThatWasIndexed) {
+  store_.objects.erase("steadydisk-indexed");
+  ASSERT_EQ(start_backup(4).error(), "");
+  write_member({lineage_, 4}, 4, "interrupted");
+  const proto::JobResult result = verify_volume();
+  EXPECT_EQ(result.error(), "");
+  EXPECT_THAT(result.warnings(), ElementsAre(HasSubstr("its job has not finished")));
 }
 
 TEST_F(AttemptTest, VerificationReportsALostCommitByItsConfirmationUntilAPruneDeletesThat) {
@@ -926,6 +947,7 @@ TEST_F(AttemptTest, PruneKeepsAnUnlistedBackupWhosePackAnotherBackupReferences) 
   for (const bool removes_increment : {false, true}) {
     store_ = complete;
     omit_job_from_listings(4);
+    trust_listings();
     assign_prune(proto::JobAssignment::REMOVE);
     if (removes_increment) {
       get_state().add_removed_job_numbers(5);
@@ -945,7 +967,40 @@ TEST_F(AttemptTest, PruneKeepsABackupThatNoListedObjectNames) {
   assign_prune(proto::JobAssignment::SELECT);
   run_attempt();
   store_.is_unlisted = nullptr;
-  run_expected_failure([&] { EXPECT_TRUE(repository::restore_image(store_, {lineage_, 3})); });
+  EXPECT_TRUE(repository::restore_image(store_, {lineage_, 3}));
+}
+
+TEST_F(AttemptTest, PruneKeepsThePacksThatAnUnlistedBackupMayInheritUntilListingsAreTrusted) {
+  store_.objects.erase("steadydisk-indexed");
+  omit_job_from_listings(3);
+  ASSERT_EQ(start_backup(4).error(), "");
+  ASSERT_TRUE(write_image(store_, repository::make_request({lineage_, 4}, 0, 2), {}, {9, 4}));
+  assign_prune(proto::JobAssignment::SELECT_AND_REMOVE).set_keep_count(0);
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_THAT(run_attempt().warnings(), ElementsAre(HasSubstr("--trust-listings")));
+  }
+  store_.is_unlisted = nullptr;
+  EXPECT_EQ(repository::restore_image(store_, {lineage_, 3}), (Image{9, 3}));
+
+  trust_listings();
+  EXPECT_THAT(run_attempt().warnings(), IsEmpty());
+  EXPECT_THAT(repository::Lineage::load_lineage(store_, lineage_)->list_pack_job_numbers(),
+              IsEmpty());
+}
+
+TEST_F(AttemptTest, LineageOfRelease04FreesItsPacksAlsoAfterACatalogRestore) {
+  store_.objects.erase("steadydisk-indexed");
+  // The catalog has tracked the lineage from its first job on, until a restore.
+  get_state().set_first_indexed_job_number(1);
+  ASSERT_EQ(start_backup(10).error(), "");
+  ASSERT_EQ(start_backup(11).error(), "");
+  ASSERT_EQ(start_backup(12).error(), "");
+  get_state().set_first_indexed_job_number(20);
+  next_job_number_ = 21;
+  assign_prune(proto::JobAssignment::SELECT_AND_REMOVE).set_keep_count(0);
+  EXPECT_THAT(run_attempt().warnings(), IsEmpty());
+  EXPECT_THAT(repository::Lineage::load_lineage(store_, lineage_)->list_pack_job_numbers(),
+              IsEmpty());
 }
 
 TEST_F(AttemptTest, ListedPackRevealsAnUnlistedBackupToListingsAndTheIndex) {
@@ -969,10 +1024,18 @@ TEST_F(AttemptTest, ListingNoticesAnUnlistedLineageThatTheCatalogHas) {
   EXPECT_EQ(list_shard().error(), "");
 }
 
+// `backup restore --all` then fails.
 TEST_F(AttemptTest, ListingNoticesAnUnlistedLineageWithoutAnyRecord) {
+  EXPECT_FALSE(list_shard().page().may_omit_lineages());
+  // As release 0.3.0 has left the repository. Adding it again proves nothing.
+  store_.objects.erase("steadydisk-indexed");
+  store_.objects.erase("steadydisk-repository");
+  ASSERT_TRUE(initialize_repository(store_, 0));
   store_.is_unlisted = [](const std::string& key) { return key.starts_with("lineages/"); };
-  const proto::JobResult result = list_shard();
-  run_expected_failure([&] { EXPECT_NE(result.error(), ""); });
+  ASSERT_TRUE(initialize_repository(store_, 0));
+  EXPECT_TRUE(list_shard().page().may_omit_lineages());
+  trust_listings();
+  EXPECT_FALSE(list_shard().page().may_omit_lineages());
 }
 
 TEST_F(AttemptTest, IndexKeepsMoreBackupsThanTheCatalogAndStopsAnOlderJob) {
@@ -1181,6 +1244,7 @@ TEST_F(AttemptTest, PruneOmitsTheNewerBackupsOfAFormerOffset) {
 }
 
 TEST_F(AttemptTest, FullBucketLosesOnlyTheUnusedPacksBeforeItsTombstone) {
+  trust_listings();
   store_.max_object_count = store_.objects.size() - 1;
   assign_prune(proto::JobAssignment::REMOVE);
   get_state().add_removed_job_numbers(3);

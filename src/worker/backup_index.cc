@@ -29,6 +29,10 @@ std::string make_slot_key(const std::string& name, size_t slot) {
   return fmt::format("backups/{}/slot-{}", name, slot);
 }
 
+std::string make_boundary_key(const std::string& name) {
+  return fmt::format("backups/{}/boundary", name);
+}
+
 std::string encode_slot(const std::string& key, const JobNumbers& numbers) {
   const std::string envelope =
       repository::encode_envelope(key, [&](Encoder& encoder) { encoder.encode(numbers); });
@@ -110,6 +114,31 @@ Result<> replace_slot(ObjectStore& store, const std::string& key, const JobNumbe
 Result<JobNumbers> read_backup_index(ObjectStore& store, const std::string& name) {
   return read_slots(store, name).map([](const Slots& slots) {
     return merge_numbers(slots[0], slots[1]);
+  });
+}
+
+Result<IndexBoundary> read_index_boundary(ObjectStore& store, const std::string& name) {
+  return read_slot(store, make_boundary_key(name)).map([](const JobNumbers& numbers) {
+    return numbers.size() == 2 ? IndexBoundary{numbers[0], numbers[1]} : IndexBoundary{};
+  });
+}
+
+Result<> write_index_boundary(ObjectStore& store, const std::string& name,
+                              const IndexBoundary& boundary) {
+  return replace_slot(store, make_boundary_key(name),
+                      {boundary.first_indexed_job, boundary.first_verifiable_job});
+}
+
+Result<std::optional<uint64_t>> find_oldest_indexing_job(ObjectStore& store,
+                                                         const std::string& name) {
+  return read_slots(store, name).map([](const Slots& slots) {
+    std::optional<uint64_t> number;
+    for (const JobNumbers& slot : slots) {
+      if (!slot.empty()) {
+        number = std::min(number.value_or(slot.back()), slot.back());
+      }
+    }
+    return number;
   });
 }
 

@@ -11,6 +11,7 @@
 #include "worker/damage_marks.h"
 #include "worker/lineage_index.h"
 #include "worker/stream_conversion.h"
+#include "worker/unindexed_jobs.h"
 
 namespace steadydisk::worker {
 namespace {
@@ -261,7 +262,10 @@ Result<> index_lineages(Attempt& attempt) {
 // Storage that forbids the replacement of an object must still accept backups.
 Result<> index_backups(Attempt& attempt) {
   for (const proto::JobVolume& volume : attempt.get_job().volumes()) {
-    Result<> indexed = index_backup(attempt.store, {volume.lineage(), volume.job_number()});
+    const repository::JobId job{volume.lineage(), volume.job_number()};
+    Result<> indexed = index_backup(attempt.store, job).and_then([&] {
+      return update_index_boundary(attempt, job).map([](uint64_t) {});
+    });
     if (indexed) {
       continue;
     }

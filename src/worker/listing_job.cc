@@ -12,6 +12,7 @@
 #include "worker/damage_marks.h"
 #include "worker/lineage_index.h"
 #include "worker/repository_access.h"
+#include "worker/unindexed_jobs.h"
 
 namespace steadydisk::worker {
 namespace {
@@ -88,6 +89,13 @@ Result<> run_listing(Attempt& attempt) {
   proto::BackupPage& page = *attempt.result.mutable_page();
   const Instant deadline = std::chrono::steady_clock::now() + kPageDuration;
   const uint32_t shard_count = is_sharded(request.selection()) ? kShardCount : 1;
+  if (is_sharded(request.selection())) {
+    const Result<bool> is_verifiable = are_listings_verifiable(attempt);
+    if (!is_verifiable) {
+      return tl::unexpected(is_verifiable.error());
+    }
+    page.set_may_omit_lineages(!*is_verifiable);
+  }
   for (uint32_t shard = request.first_shard(); shard < shard_count; ++shard) {
     if (page.backups_size() + page.unusable_backups_size() >= kPageBackupCount ||
         (shard > request.first_shard() && std::chrono::steady_clock::now() > deadline)) {

@@ -17,6 +17,7 @@
 #include "worker/lineage_discovery.h"
 #include "worker/repository_access.h"
 #include "worker/retention.h"
+#include "worker/unindexed_jobs.h"
 
 namespace steadydisk::worker {
 namespace {
@@ -244,7 +245,7 @@ Result<std::set<uint64_t>> select_job_numbers(Attempt& attempt, const proto::Job
       .map([&] { return numbers; });
 }
 
-void report_summary(Attempt& attempt, const proto::JobVolume& volume,
+void report_summary(Attempt& attempt, const proto::JobVolume& volume, uint64_t first_verifiable_job,
                     const repository::PruneSummary& summary) {
   proto::JobTotals& totals = *attempt.result.mutable_totals();
   totals.set_data_bytes(totals.data_bytes() + summary.deleted_bytes);
@@ -253,7 +254,7 @@ void report_summary(Attempt& attempt, const proto::JobVolume& volume,
   proto::JobResult::PrunedLineage& pruned =
       (*attempt.result.mutable_pruned_lineages())[volume.lineage()];
   pruned.set_is_empty(summary.remaining_commit_ids.empty());
-  pruned.set_first_job_number(state.first_tracked_job_number());
+  pruned.set_first_job_number(std::max(state.first_tracked_job_number(), first_verifiable_job));
   for (const uint64_t number : state.corrupt_job_numbers()) {
     if (summary.pruned_jobs.contains(number)) {
       pruned.add_pruned_corrupt_job_numbers(number);
@@ -264,7 +265,11 @@ void report_summary(Attempt& attempt, const proto::JobVolume& volume,
       pruned.add_remaining_failed_job_numbers(number);
     }
   }
-  if (summary.deferred_object_count > 0) {
+  if (summary.deferred_object_count > 0 && first_verifiable_job != 0) {
+    attempt.add_warning(fmt::format(
+        "{} unused objects remain, because an unlisted backup of release 0.3.0 may need them; {}",
+        summary.deferred_object_count, kTrustListingsRemedy));
+  } else if (summary.deferred_object_count > 0) {
     attempt.add_warning(fmt::format(
         "{} unused objects remain, because the catalog may not know every backup yet; prune again "
         "in an hour",
@@ -368,8 +373,15 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
       return recorded;
     }
   }
+  const Result<uint64_t> first_verifiable_job =
+      update_index_boundary(attempt, {volume.lineage(), volume.job_number()});
+  if (!first_verifiable_job) {
+    return tl::unexpected(first_verifiable_job.error());
+  }
   repository::PruneOptions options{
-      *expected, attempt.get_lineage_state(volume.lineage()).first_tracked_job_number(),
+      *expected,
+      std::max(attempt.get_lineage_state(volume.lineage()).first_tracked_job_number(),
+               *first_verifiable_job),
       has_only_ids(attempt.get_job().prune()), [&] { return attempt.check_not_cancelled(); }};
   std::ranges::copy(removal.listed_jobs.backup_numbers,
                     std::back_inserter(options.expected.backup_numbers));
@@ -387,7 +399,7 @@ Result<> prune_volume(Attempt& attempt, const proto::JobVolume& volume, const Re
                 proto::JobTotals& totals = *attempt.result.mutable_totals();
                 totals.set_backup_count(totals.backup_count() + removal.job_numbers.size());
                 commit_ids.merge(summary.group_commit_ids);
-                report_summary(attempt, volume, summary);
+                report_summary(attempt, volume, *first_verifiable_job, summary);
               });
         });
   };

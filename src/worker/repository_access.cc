@@ -22,6 +22,8 @@ using repository::ObjectStore;
 
 constexpr const char* kMarkerKey = "steadydisk-repository";
 constexpr std::string_view kMarkerContents = "steadydisk backups. Do not change these files.\n";
+constexpr const char* kCompleteIndexKey = "steadydisk-indexed";
+constexpr std::string_view kCompleteIndexContents = "This repository has always had an index.\n";
 constexpr const char* kReserveKey = "steadydisk-reserve";
 constexpr size_t kReserveBytes = 256 << 10;
 constexpr size_t kLockDigitCount = 20;
@@ -96,6 +98,18 @@ Result<> check_marker_lock(ObjectStore& store, uint64_t lock_end_unix_seconds) {
                     stored_end ? "it has ignored it" : stored_end.error().message);
 }
 
+// For a location without a marker, which is new unless only that is lost.
+Result<> mark_new_repository(ObjectStore& store) {
+  return store.list_objects(std::string(repository::kLineagePrefix))
+      .and_then([&](const std::vector<repository::ObjectInfo>& objects) {
+        return has_complete_index(store).and_then([&](bool is_marked) {
+          return is_marked || !objects.empty()
+                     ? Result<>()
+                     : store.put_object(kCompleteIndexKey, kCompleteIndexContents, 0);
+        });
+      });
+}
+
 std::string make_lock_key(const proto::JobAssignment& assignment) {
   return fmt::format("steadydisk-lock-{:016x}", assignment.cluster_id());
 }
@@ -151,14 +165,17 @@ Result<bool> initialize_repository(ObjectStore& store, uint64_t lock_end_unix_se
   }
   return has_object(store, kMarkerKey).and_then([&](bool exists) {
     // A locked marker proves that the bucket has object lock.
-    const Result<> written =
-        exists && lock_end_unix_seconds == 0
-            ? Result<>()
-            : store.put_object(kMarkerKey, kMarkerContents, lock_end_unix_seconds);
+    const Result<> written = (exists ? Result<>() : mark_new_repository(store)).and_then([&] {
+      return exists && lock_end_unix_seconds == 0
+                 ? Result<>()
+                 : store.put_object(kMarkerKey, kMarkerContents, lock_end_unix_seconds);
+    });
     return written.and_then([&] { return check_marker_lock(store, lock_end_unix_seconds); })
         .map([&] { return !exists; });
   });
 }
+
+Result<bool> has_complete_index(ObjectStore& store) { return has_object(store, kCompleteIndexKey); }
 
 bool lacks_prune_space(const proto::Repository& repository, ObjectStore& store) {
   return is_directory(repository) && !has_object(store, kReserveKey).value_or(true);

@@ -20,6 +20,8 @@ bool is_directory(const proto::Repository& repository);
 // Writes the marker unless it exists, so read-only credentials suffice for an existing repository.
 // Returns true if the marker was missing.
 Result<bool> initialize_repository(repository::ObjectStore& store, uint64_t lock_end_unix_seconds);
+// True if release 0.5.0 or later has created the repository, so that its index has every backup.
+Result<bool> has_complete_index(repository::ObjectStore& store);
 // Fails with kFailedPrecondition without the marker, as at an empty mount point.
 Result<> check_marker(repository::ObjectStore& store);
 

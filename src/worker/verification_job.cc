@@ -17,6 +17,7 @@
 #include "worker/repository_access.h"
 #include "worker/shared_damage.h"
 #include "worker/stream_conversion.h"
+#include "worker/unindexed_jobs.h"
 
 namespace steadydisk::worker {
 namespace {
@@ -100,6 +101,26 @@ Result<bool> is_commit_lost(const repository::BackupHeader& header,
     }
   }
   return false;
+}
+
+// For an uncommitted backup that nothing shows to have succeeded. A job of release 0.3.0 leaves the
+// same objects whether it was interrupted or its commit is lost.
+Result<> check_job_was_unfinished(const Attempt& attempt, const repository::BackupHeader& header) {
+  return find_first_indexed_job(attempt, header.id.lineage).and_then([&](uint64_t first_number) {
+    const auto& failed_numbers = attempt.get_lineage_state(header.id.lineage).failed_job_numbers();
+    if (header.id.number >= first_number ||
+        std::ranges::count(failed_numbers, header.id.number) > 0) {
+      return Result<>();
+    }
+    return Result<>(make_error(
+        ErrorCode::kFailedPrecondition,
+        "'{}@{}' cannot be restored without {}, and nothing shows whether its job was interrupted "
+        "or that object is lost; if the backup is not needed, run `steadydisk backup prune --id "
+        "{}`",
+        header.snapshot.volume, header.snapshot.name,
+        repository::format_group_commit_key(header.group_commit_id),
+        repository::format_job_id(header.id)));
+  });
 }
 
 // A listing has not found the commit of `header`, which a read must confirm.
@@ -193,6 +214,7 @@ Result<> run_verification(Attempt& attempt) {
   for (const repository::UnusableBackup& backup : all_backups->unusable_backups) {
     missing_ids.erase(repository::format_job_id(backup.id));
   }
+  Result<> unproved_status;
   for (const repository::UnusableBackup& backup : listing.unusable_backups) {
     const bool may_be_unfinished =
         is_uncommitted(backup) && !succeeded_ids.contains(repository::format_job_id(backup.id));
@@ -217,6 +239,8 @@ Result<> run_verification(Attempt& attempt) {
     if (*is_damaged) {
       record_damage(backup.id, backup.error);
     } else {
+      unproved_status =
+          unproved_status.and_then([&] { return check_job_was_unfinished(attempt, header); });
       attempt.add_warning(fmt::format(
           "'{}@{}' cannot be restored, because its job has not finished or an object is lost: {}",
           header.snapshot.volume, header.snapshot.name, backup.error.message));
@@ -275,6 +299,9 @@ Result<> run_verification(Attempt& attempt) {
   if (first_error) {
     return make_error(first_error->code, "{} (unusable_count={})", first_error->message,
                       unusable_count);
+  }
+  if (!unproved_status) {
+    return unproved_status;
   }
   if (attempt.result.totals().backup_count() == 0 && !is_sharded(job.selection())) {
     return tl::unexpected(explain_empty_listing(listing, job.selection()));

@@ -54,3 +54,20 @@ def test_group_backup_is_incomplete_without_a_member_imported_after_the_restore(
     run_backup_command(target, "create", f"{NAMES[0]}@monday")
 
     assert [backup["group_volume_count"] for backup in list_backups(source)] == [2, 2, 2]
+
+
+def test_restore_of_all_volumes_fails_for_an_older_repository_until_listings_are_trusted(
+        make_cluster: MakeCluster) -> None:
+    source, target = start_sites(make_cluster)
+    (source.directory.parent / "offsite/steadydisk-indexed").unlink()
+    source.run_command("volume", "create", *NAMES, "--size", MIB, *GROUP)
+    source.run_command("snapshot", "create", *GROUP, "monday")
+    run_backup_command(source, "create", *GROUP, "monday")
+    result = run_backup_command(target, "restore", "--all", "monday", check=False)
+
+    assert result.returncode == 1 and "others may be missing" in result.stderr, result
+    assert {volume["name"] for volume in target.query_json("volume", "list")} == set(NAMES)
+    source.run_command(*result.stderr.split("`")[1].split()[1:])
+    source.run_command("snapshot", "delete", f"{NAMES[0]}@monday")
+    source.run_command("volume", "delete", NAMES[0])
+    run_backup_command(source, "restore", "--all", "monday")

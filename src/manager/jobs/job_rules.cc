@@ -126,6 +126,11 @@ void prepare_verification(const RepositoryTable::Entry& repository, proto::Verif
         (selection.snapshot().empty() || selection.snapshot() == newest.snapshot())) {
       job.add_expected_ids(fmt::format("{}/{}", lineage.name(), newest.job_number()));
     }
+    if (lineage.name().starts_with(prefix)) {
+      proto::LineageState& state = (*assignment.mutable_lineages())[lineage.name()];
+      state.set_first_indexed_job_number(get_first_indexed_job(lineage));
+      *state.mutable_failed_job_numbers() = lineage.failed_job_numbers();
+    }
     if (lineage.name().starts_with(prefix) && selects_whole_lineages(selection)) {
       *(*assignment.mutable_lineages())[lineage.name()].mutable_backup_job_numbers() =
           lineage.backup_job_numbers();
@@ -394,6 +399,10 @@ Result<> prepare_attempt(JobContext& context, proto::JobRecord& record,
         for (proto::JobVolume& volume : *job.mutable_volumes()) {
           if (result && volume.lineage_volume_id() != 0) {
             result = prepare_volume(context, record, assignment.attempt_id(), volume);
+          }
+          if (result && job.has_backup()) {
+            (*assignment.mutable_lineages())[volume.lineage()].set_first_indexed_job_number(
+                get_first_indexed_job(repository->lineages.at(volume.lineage_volume_id())));
           }
         }
         if (result && job.has_prune()) {

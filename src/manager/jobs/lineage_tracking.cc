@@ -74,17 +74,22 @@ void record_prune(proto::LineageRecord& lineage, uint64_t job_number,
   });
 }
 
+// The previous id is no backup's. So a tombstone starts with it, and shows all its gaps.
+uint64_t get_first_indexed_job(const proto::LineageRecord& lineage) {
+  return lineage.first_tracked_attempt_id() == 0
+             ? 0
+             : lineage.job_number_offset() + lineage.first_tracked_attempt_id() - 1;
+}
+
 proto::LineageState make_lineage_state(const proto::LineageRecord& lineage, int64_t unix_seconds) {
   proto::LineageState state;
   *state.mutable_backup_job_numbers() = lineage.backup_job_numbers();
   state.set_prune_job_number(lineage.prune_job_number());
   *state.mutable_corrupt_job_numbers() = lineage.corrupt_job_numbers();
   *state.mutable_failed_job_numbers() = lineage.failed_job_numbers();
-  if (lineage.first_tracked_attempt_id() != 0 &&
-      unix_seconds < lineage.tracking_start_unix_seconds() + kListingCacheSeconds) {
-    // The previous id is no backup's. So the tombstone starts with it, and shows all its gaps.
-    state.set_first_tracked_job_number(lineage.job_number_offset() +
-                                       lineage.first_tracked_attempt_id() - 1);
+  state.set_first_indexed_job_number(get_first_indexed_job(lineage));
+  if (unix_seconds < lineage.tracking_start_unix_seconds() + kListingCacheSeconds) {
+    state.set_first_tracked_job_number(state.first_indexed_job_number());
   }
   return state;
 }

@@ -20,6 +20,8 @@ void record_corrupt_backup(proto::LineageRecord& lineage, uint64_t job_number);
 void record_prune(proto::LineageRecord& lineage, uint64_t job_number,
                   const proto::JobResult::PrunedLineage& pruned);
 
+// For LineageState.first_indexed_job_number.
+uint64_t get_first_indexed_job(const proto::LineageRecord& lineage);
 proto::LineageState make_lineage_state(const proto::LineageRecord& lineage, int64_t unix_seconds);
 
 }  // namespace steadydisk
