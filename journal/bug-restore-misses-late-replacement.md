@@ -1,6 +1,6 @@
 # A restore keeps an abandoned group after its replacement's nodes return
 
-**Found by** the simulator, with seed 8004567 and `--feature catalog_restores`. Open. The seed fails in the same way without `abandoned_voters`.
+**Found by** the simulator, with seed 8004567 and `--feature catalog_restores`. The seed fails in the same way without `abandoned_voters`.
 
 **How it showed.** A backup from during a volume's creation was restored, and the leader replaced a group. The volume was attached. A later backup
 with the original group was then restored, and the first merge had the gateway's inventory, but none from the replacement's voters. After they had
@@ -17,4 +17,7 @@ gateway's placement to the members that have served. An experiment supports this
 An independent reader (a model) then showed that it can select a [stale group](bug-restore-selects-stale-group.md), serve its data and delete the last current copy. It was reverted,
 since a repeated restore remedies this bug, and nothing remedies that one.
 
-**Tests.** `RestoreLateReplacementTest` has an expected failure for each effect. See also [the earlier bug](bug-second-restore-selects-empty-group.md).
+**Fix.** The error was in the first merge, and the failed attempt had corrected it in the second. A gateway that exports another group shows that this group has served. So the first merge now
+adopts that placement, by [the rule for all groups](bug-restore-selects-stale-group.md#rule), and the guest keeps its groups. For a detached volume, the first merge records that the volume had never been attached.
+
+**Tests.** `RestoreLateReplacementTest`. See also [the earlier bug](bug-second-restore-selects-empty-group.md).

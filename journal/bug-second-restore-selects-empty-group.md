@@ -56,6 +56,22 @@ also refuses the volume's migration. Had the request come some seconds earlier, 
 **Limits.** Earlier releases do not wait, so the two tests above remain expected failures for their replacements. `upgrade finalize` needs a report of every node, which deletes what those have left.
 A deleted voter counts as gone even if a replaced disk, an old image or a power loss brings it back, and it is deleted again when its node next reaches a manager.
 
-**A reused name.** The same tester deleted the waiting volume and created it again, and a restore without `catalog restore` then gave the name to the deleted one (`RestoreGivesAReusedNameToNoDeletedVolume`, an expected
-failure). The restored catalog and the running nodes equal those after a failover before the deletion, so only the deletion could prevent it: it would have to keep the name until two voters of each group
-are gone. That would block every deletion, or reuse of a name, while two nodes are down, and was rejected without a prototype.
+## A reused name
+
+The same tester deleted the waiting volume and created it again, and a restore without `catalog restore` then gave the name to the deleted one. The restored catalog and the running nodes equal
+those after a failover before the deletion, so only the catalog that deletes can prevent it.
+
+| Option | Verdict |
+| --- | --- |
+| The deletion waits for its voters | A volume without a quorum could not be deleted. |
+| A leader attaches nothing until a majority of the nodes has reported | A merge would still find the deleted volume's quorum, and no newer volume. |
+| Keep the name only in the leader's memory | A failover loses it. |
+| List the names in the cluster's record | A deletion of 12,000 volumes would rewrite 500 KB in each transaction. |
+| One record for each name, until one group has fewer than two voters | Chosen. |
+
+A deletion writes a `ReservedName` with the voters of the volume's most reachable group, and that group's abandoned voters. One group suffices, because a leader attaches a volume only once each has a
+quorum. A creation with that name waits while two voters of a set may exist, and its timeout names their nodes. It needs cluster version 6.
+
+**Cost.** Two more catalog changes for each deleted volume. The name is free as soon as two nodes have reported their deletions. If two are down, one must return or be removed.
+
+**Test.** `RestoreGivesAReusedNameToNoDeletedVolume` had required the reuse to succeed while all three voters were cut off, which no fix can combine with its final check. It now reuses the name as early as the leader allows.

@@ -18,5 +18,17 @@ backup. A manifest has no time but its snapshot's, which a `backup restore` pres
 
 **Test.** `RestoreIdOrderTest`. Below version 5, a restart of the nodes still loses the id (`UnfinalizedRestoreIdOrderTest`, an expected failure).
 
-**Cost and limits.** About one write of the identity for each node and leadership. A volume that is created before any node of the deleted one has registered can still get a lower id
-(`RestoreSilentIdTest`, an expected failure). Nothing else knows that id, so the leader would have to refuse creations while nodes are silent.
+**Cost and limits.** About one write of the identity for each node and leadership. A volume that was created before any node of the deleted one had registered still got a lower id.
+
+## The catalog's incarnation
+
+| Option for that case | Verdict |
+| --- | --- |
+| Refuse creations while three nodes have missed the merge | A site that has lost etcd and a rack must create volumes, to restore their backups. |
+| Wait until a majority of the nodes has stored the id, and after a restore until a majority has reported | It is a proof, but no volume could be created while half of the nodes are down, also without any restore. |
+| Every node stores the catalog's position, without a wait | Chosen. One node that ran under the lost catalog suffices. |
+
+From cluster version 6, the leader sends each node `next_id`, rounded down to a multiple of 2^24, in reply to its next heartbeat. The node saves it and reports it at each registration, like the id of a deleted member.
+That is one write for each node and leadership. It also [orders the groups](bug-restore-selects-stale-group.md#rule) that two catalogs have placed. `RestoreSilentIdTest` passes.
+
+If every node that ran under the lost catalog is down, the running nodes and the catalog equal those of a cluster that has lost nothing. That remains as a documented limit.

@@ -60,6 +60,9 @@ inline std::string make_key(const proto::JobRecord& record) {
 inline std::string make_key(const proto::Standby& record) {
   return fmt::format("{}standby/{}", kRecordKeyBegin, record.id());
 }
+inline std::string make_key(const proto::ReservedName& record) {
+  return fmt::format("{}reserved_name/{}", kRecordKeyBegin, record.name());
+}
 inline std::string make_key(const proto::TenantRecord& record) {
   return fmt::format("{}tenant/{}", kRecordKeyBegin, record.name());
 }

@@ -127,6 +127,9 @@ Result<> CatalogLoader::decode_item(const EncodedCatalog::value_type& item) {
   if (kind == "tenant") {
     return decode_record(item, contents_.tenants.emplace_back());
   }
+  if (kind == "reserved_name") {
+    return decode_record(item, contents_.reserved_names.emplace_back());
+  }
   if (kind == "request") {
     return decode_record_with_text(item, contents_.requests);
   }

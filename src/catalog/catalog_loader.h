@@ -27,6 +27,7 @@ struct CatalogContents {
   std::vector<proto::Standby> standbys;
   std::vector<proto::TenantRecord> tenants;
   std::vector<proto::RequestRecord> requests;
+  std::vector<proto::ReservedName> reserved_names;
   // By stored key, the new values of the records whose text was not UTF-8.
   EncodedCatalog converted_records;
 };

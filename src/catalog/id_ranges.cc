@@ -32,6 +32,21 @@ void add_unknown_range(proto::ClusterRecord& cluster, uint64_t begin, uint64_t e
   }
 }
 
+IntervalSet get_unknown_ids(const proto::ClusterRecord& cluster) {
+  IntervalSet ids;
+  for (const proto::ClusterRecord::IdRange& range : cluster.unknown_ids()) {
+    ids.insert({range.begin(), range.end()});
+  }
+  return ids;
+}
+
+void set_unknown_ids(proto::ClusterRecord& cluster, const IntervalSet& ids) {
+  cluster.clear_unknown_ids();
+  for (const Interval range : ids.get_intervals()) {
+    add_unknown_range(cluster, range.begin, range.end);
+  }
+}
+
 }  // namespace
 
 bool was_id_issued(const proto::ClusterRecord& cluster, uint64_t id) {
@@ -64,19 +79,43 @@ void skip_unknown_ids(proto::ClusterRecord& cluster, uint64_t highest_foreign_id
 // Ids this close come from one leadership, so no other catalog issues one between them.
 void adopt_id_runs(proto::ClusterRecord& cluster, std::vector<uint64_t> ids) {
   constexpr uint64_t kMaxRunGap = 1 << 16;
-  IntervalSet unknown_ids;
-  for (const proto::ClusterRecord::IdRange& range : cluster.unknown_ids()) {
-    unknown_ids.insert({range.begin(), range.end()});
-  }
+  IntervalSet unknown_ids = get_unknown_ids(cluster);
   std::ranges::sort(ids);
   for (size_t index = 0; index < ids.size(); ++index) {
     const bool continues_run = index > 0 && ids[index] - ids[index - 1] <= kMaxRunGap;
     unknown_ids.erase({ids[continues_run ? index - 1 : index], ids[index] + 1});
   }
-  cluster.clear_unknown_ids();
-  for (const Interval range : unknown_ids.get_intervals()) {
-    add_unknown_range(cluster, range.begin, range.end);
+  set_unknown_ids(cluster, unknown_ids);
+}
+
+void reclassify_ids(proto::ClusterRecord& cluster, const std::set<uint64_t>& unknown_ids,
+                    const std::set<uint64_t>& issued_ids) {
+  if (unknown_ids.empty() && issued_ids.empty()) {
+    return;
   }
+  IntervalSet ids = get_unknown_ids(cluster);
+  for (const uint64_t id : unknown_ids) {
+    if (id < cluster.next_id()) {
+      ids.insert({id, id + 1});
+    }
+  }
+  for (const uint64_t id : issued_ids) {
+    ids.erase({id, id + 1});
+  }
+  set_unknown_ids(cluster, ids);
+}
+
+bool copy_unknown_ids(const proto::ClusterRecord& source, proto::ClusterRecord& cluster) {
+  IntervalSet ids = get_unknown_ids(cluster);
+  const IntervalSet source_ids = get_unknown_ids(source).get_intersection({{0, cluster.next_id()}});
+  if (ids.contains_all(source_ids)) {
+    return false;
+  }
+  for (const Interval range : source_ids.get_intervals()) {
+    ids.insert(range);
+  }
+  set_unknown_ids(cluster, ids);
+  return true;
 }
 
 bool has_many_unknown_ranges(const proto::ClusterRecord& cluster) {

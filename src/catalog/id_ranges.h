@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <set>
 #include <vector>
 
 #include "catalog/catalog.pb.h"
@@ -27,6 +29,27 @@ void skip_unknown_ids(proto::ClusterRecord& cluster, uint64_t highest_foreign_id
 // Makes `ids`, which are below next_id, and the ids between close ones count as issued. No copy
 // that lacks a record may exist.
 void adopt_id_runs(proto::ClusterRecord& cluster, std::vector<uint64_t> ids);
+
+// Changes the result of was_id_issued() for those of these ids that are below next_id.
+void reclassify_ids(proto::ClusterRecord& cluster, const std::set<uint64_t>& unknown_ids,
+                    const std::set<uint64_t>& issued_ids);
+
+// Makes each id that is unknown in `source` unknown in `cluster`. False if that changes nothing.
+bool copy_unknown_ids(const proto::ClusterRecord& source, proto::ClusterRecord& cluster);
+
+inline constexpr uint64_t kIdsPerIncarnation = uint64_t{1} << 24;
+
+// Every node stores this value, and a restored catalog continues above the highest that is
+// reported. So ids ascend across restores. It changes about once in each leadership, and
+// skip_unknown_ids() exceeds every id that has the same.
+inline uint64_t get_catalog_incarnation(const proto::ClusterRecord& cluster) {
+  return cluster.next_id() / kIdsPerIncarnation * kIdsPerIncarnation;
+}
+
+// An id that a catalog, which may be lost, has issued or passed.
+inline uint64_t get_highest_known_id(const proto::RegisterNode& registration) {
+  return std::max(registration.highest_deleted_member_id(), registration.catalog_incarnation());
+}
 
 // True well before the limit at which skip_unknown_ids() makes issued ids unknown.
 bool has_many_unknown_ranges(const proto::ClusterRecord& cluster);

@@ -23,6 +23,7 @@ class RecordChecker {
   const char* find_invalid_field(const proto::Repository& /*record*/) { return nullptr; }
   const char* find_invalid_field(const proto::NodeRecord& /*record*/) { return nullptr; }
   const char* find_invalid_field(const proto::RequestRecord& /*record*/) { return nullptr; }
+  const char* find_invalid_field(const proto::ReservedName& /*record*/) { return nullptr; }
   const char* find_invalid_field(const proto::Schedule& record);
   const char* find_invalid_field(const proto::SnapshotRecord& record);
   const char* find_invalid_field(const proto::Standby& record) {

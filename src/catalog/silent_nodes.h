@@ -8,10 +8,11 @@
 
 namespace steadydisk {
 
-// True if two nodes that missed the last merge have yet to report, and the catalog knows the store
-// of one. Each disk that was replaced since the backup leaves an id without a store, for good.
-inline bool may_silent_nodes_hide_group(
-    const proto::ClusterRecord& cluster,
+// True if `copy_count` nodes that missed the last merge have yet to report, and the catalog knows
+// the store of one. Each disk that was replaced since the backup leaves an id without a store, for
+// good.
+inline bool may_silent_nodes_hold(
+    const proto::ClusterRecord& cluster, int copy_count,
     absl::FunctionRef<const proto::NodeRecord&(uint32_t /*node_id*/)> get_node) {
   int silent_count = 0;
   bool is_any_store_known = false;
@@ -21,7 +22,7 @@ inline bool may_silent_nodes_hide_group(
       is_any_store_known |= node.store_id() != 0;
     }
   }
-  return silent_count >= 2 && is_any_store_known;
+  return silent_count >= copy_count && is_any_store_known;
 }
 
 }  // namespace steadydisk

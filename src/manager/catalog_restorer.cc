@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/rare_path.h"
+#include "catalog/id_ranges.h"
 #include "manager/server/leader_context.h"
 #include "restore/catalog_merge.h"
 
@@ -125,6 +126,12 @@ void CatalogRestorer::start_merge() {
 }
 
 void CatalogRestorer::list_changes() {
+  // The members of a replaced group must be unknown before its record goes, or a repetition of an
+  // interrupted merge would take them for garbage.
+  if (proto::ClusterRecord cluster = *catalog_.cluster;
+      copy_unknown_ids(*merged_.cluster, cluster)) {
+    changes_.emplace_back([this, cluster] { writer_.put_record(cluster); });
+  }
   list_record_changes(catalog_.nodes, merged_.nodes);
   list_record_changes(catalog_.gateways, merged_.gateways);
   list_record_changes(catalog_.tenants, merged_.tenants);

@@ -7,6 +7,7 @@
 #include "catalog/id_ranges.h"
 #include "manager/registry/cluster_version.h"
 #include "manager/state/export_names.h"
+#include "manager/state/reserved_names.h"
 #include "manager/state/rollback_evidence.h"
 #include "manager/tasks/listing.h"
 
@@ -18,6 +19,7 @@ namespace {
 constexpr Duration kAdmissionInterval = 10ms;
 constexpr int kMaxAdmissionsPerInterval = 32;
 constexpr Duration kLoadStepInterval = 1us;
+constexpr Duration kNameReleaseInterval = 1s;
 
 void prefetch_reported_groups(const ClusterState& state, const proto::NodeHeartbeat& heartbeat) {
   absl::InlinedVector<GroupId, 8> ids;
@@ -65,7 +67,8 @@ Leader::Leader(Runtime runtime, const ManagerOptions& options, ControlServer& se
       primary_balancer_(context_, health_monitor_),
       admin_({context_, nodes_, links_, planner_}, detector_),
       load_timer_(runtime.loop),
-      registration_timer_(runtime.loop) {}
+      registration_timer_(runtime.loop),
+      name_release_timer_(runtime.loop) {}
 
 void Leader::load_catalog(CatalogContents contents, Callback<Result<>> on_done) {
   Result<bool> is_loaded = state_.load_next_records(contents);
@@ -95,6 +98,7 @@ void Leader::start_leading() {
     }
   });
   mark_names_of_upgraded_gateways(state_);
+  competing_groups_.emplace(state_);
   detector_.start_detection();
   admin_.load_records(std::exchange(remaining_contents_, {}));
 }
@@ -122,7 +126,7 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
   }
   // The node may have missed the merge, and a deleted volume alone starts none.
   if (message.register_node().cluster_id() == state_.get_cluster_id()) {
-    state_.skip_ids_through(message.register_node().highest_deleted_member_id());
+    state_.skip_ids_through(get_highest_known_id(message.register_node()));
   }
   switch (message.body_case()) {
     case proto::ToManager::kRegisterNode:
@@ -172,12 +176,19 @@ void Leader::handle_node_heartbeat(ConnectionId id, const proto::NodeHeartbeat& 
   links_.record_answers(id, heartbeat.answered_probes());
   if (const NodeState* node = nodes_.find_node(id)) {
     health_monitor_.record_heartbeat(*node, heartbeat);
-    if (const auto evidence = find_mergeable_volume(state_, node->record.id(), heartbeat)) {
-      start_restore(*evidence);
-    } else if (heartbeat.is_full_report() && heartbeat.failure().empty()) {
+    std::optional<std::string> evidence =
+        find_mergeable_volume(state_, node->record.id(), heartbeat);
+    if (!evidence && heartbeat.is_full_report() && heartbeat.failure().empty()) {
       state_.record_complete_report(node->record.id());
     }
+    evidence = evidence ? evidence : competing_groups_->find_merge_reason(state_);
+    if (evidence) {
+      start_restore(*evidence);
+    }
     state_.confirm_unused_groups();
+    if (!state_.get_reserved_names().empty() && !name_release_timer_.is_pending()) {
+      name_release_timer_.start(kNameReleaseInterval, [this] { erase_released_names(state_); });
+    }
   }
 }
 

@@ -11,6 +11,7 @@
 #include "manager/repair/group_reconciler.h"
 #include "manager/repair/primary_balancer.h"
 #include "manager/repair/spare_balancer.h"
+#include "manager/state/incomplete_volumes.h"
 #include "manager/tasks/admin_service.h"
 
 namespace steadydisk {
@@ -79,8 +80,10 @@ class Leader final : public ControlServer::Observer {
   std::shared_ptr<void> version_subscription_;
   CatalogContents remaining_contents_;  // For `admin_`, from the load until start_leading().
   int admission_count_ = 0;             // In the current interval.
+  std::optional<CompetingGroupMonitor> competing_groups_;  // From start_leading() on.
   Timer load_timer_;
   Timer registration_timer_;
+  Timer name_release_timer_;
 };
 
 }  // namespace steadydisk

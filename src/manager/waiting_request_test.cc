@@ -25,6 +25,7 @@ class WaitingRequestTest : public ManagerTest {
   }
 
   void set_quorum_paused(bool is_paused) {
+    groups_.is_commit_paused = is_paused;  // The third fake node would commit alone.
     hosts_[0].process.set_paused(is_paused);
     hosts_[1].process.set_paused(is_paused);
   }

@@ -197,6 +197,7 @@ void ManagerSession::send_registration() {
   registration_.set_cluster_version(parts_.identity.cluster_version);
   registration_.set_highest_node_id(parts_.identity.get_highest_peer_id());
   registration_.set_highest_deleted_member_id(parts_.identity.highest_deleted_member_id);
+  registration_.set_catalog_incarnation(parts_.identity.catalog_incarnation);
   registration_.set_may_have_voted(has_compared_record_ ||
                                    std::ranges::any_of(parts_.replicas.get_replicas(), can_vote));
   proto::ToManager message;
@@ -328,6 +329,11 @@ bool ManagerSession::adopt_node_id() {
 }
 
 void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
+  // It precedes the members of that incarnation in the journal.
+  if (commands.catalog_incarnation() > parts_.identity.catalog_incarnation) {
+    parts_.identity.catalog_incarnation = commands.catalog_incarnation();
+    parts_.identity.save_to(parts_.context.store);
+  }
   for (const proto::CreateReplica& creation : commands.creations()) {
     if (creation.start_count() != parts_.identity.start_count) {
       continue;

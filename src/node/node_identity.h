@@ -32,9 +32,12 @@ struct NodeIdentity {
   FormatVersion cluster_version = kOldestVersion;
   // A restored catalog continues above it. From version 5 on, it follows the fields unless it is 0.
   MemberId highest_deleted_member_id = 0;
+  // The highest that a leader has sent. A restored catalog continues above it.
+  uint64_t catalog_incarnation = 0;
 
   STEADYDISK_FIELDS(cluster_id, node_id, start_count, peers)
   STEADYDISK_FIELDS_SINCE(4, file_identity)
+  STEADYDISK_FIELDS_SINCE(6, catalog_incarnation)
 
   // All zero for a store that has not joined a cluster.
   static Result<NodeIdentity> decode_from(const std::string& node_metadata);

@@ -12,6 +12,7 @@
 #include "catalog/record_checker.h"
 #include "group/layout.h"
 #include "restore/failure_marks.h"
+#include "restore/group_selection.h"
 #include "restore/process_merge.h"
 #include "restore/unconfirmed_records.h"
 #include "restore/unique_name.h"
@@ -45,12 +46,15 @@ class CatalogMerge {
     for (auto entry = volumes_.begin(); entry != volumes_.end();) {
       const VolumeEvidence& evidence = evidence_[entry->first];
       const std::vector<proto::GroupRecord> old_groups = entry->second.groups;
+      const size_t old_ready_count = entry->second.get_ready_group_count();
       const bool was_deleted =
           has_no_copy(entry->second, evidence) && !is_being_created(entry->second);
       const bool is_kept =
           !was_deleted && merge_volume(entry->second, evidence, unix_seconds, version,
                                        catalog_.cluster->is_from_backup());
       restore_failure_marks(catalog_, old_groups, entry->second.groups);
+      classify_unselected_members(*catalog_.cluster, std::span(old_groups).first(old_ready_count),
+                                  entry->second.groups, evidence);
       entry = is_kept ? std::next(entry) : volumes_.erase(entry);
     }
     complete_joint_reverts(volumes_, version);
@@ -128,8 +132,8 @@ class CatalogMerge {
 
   void collect_evidence() {
     for (const auto& [store_id, node] : inventory_.nodes) {
-      // The backups of a deleted volume remain, and a standby orders a name's volumes by their ids.
-      highest_id_ = std::max(highest_id_, node.registration.highest_deleted_member_id());
+      // Ids order the groups of one index, and for a standby the backed-up volumes of one name.
+      highest_id_ = std::max(highest_id_, get_highest_known_id(node.registration));
       for (const proto::ReplicaInventory& replica : node.inventory.replicas()) {
         highest_id_ = std::max({highest_id_, replica.member_id(), replica.spare().id()});
         if (!replica.voters().empty() && !replica.is_spare() && !is_deleted_replica(replica)) {
@@ -144,13 +148,18 @@ class CatalogMerge {
         for (const proto::SnapshotExport& snapshot : assignment.snapshots()) {
           highest_id_ = std::max(highest_id_, snapshot.id());
         }
+        for (const proto::GroupPlacement& placement : assignment.groups()) {
+          for (const proto::Member& member : placement.members()) {
+            highest_id_ = std::max({highest_id_, placement.group_id(), member.id()});
+          }
+        }
         if (volumes_.contains(id) || !was_object_deleted(*catalog_.cluster, id, id)) {
           add_evidence(id).assignments[name] = &assignment;
         }
       }
     }
     for (auto& [id, evidence] : evidence_) {
-      select_groups(volumes_.at(id), catalog_.cluster->silent_node_ids_size(), evidence);
+      select_groups(catalog_, volumes_.at(id), evidence);
       highest_id_ = std::max(highest_id_, evidence.description.label_stamp_id());
       for (const proto::SnapshotExport& snapshot : evidence.description.snapshots()) {
         highest_id_ = std::max(highest_id_, snapshot.id());
@@ -227,7 +236,7 @@ class CatalogMerge {
              std::ranges::all_of(records.groups,
                                  [](const auto& other) { return other.voters().empty(); });
     };
-    return evidence.replicas.empty() &&
+    return evidence.replicas.empty() && evidence.competing_node_ids.empty() &&
            std::ranges::all_of(catalog_.cluster->silent_node_ids(),
                                [&](uint32_t node_id) { return is_disk_replaced(node_id); }) &&
            std::ranges::all_of(records.groups,

@@ -140,7 +140,7 @@ TEST_F(CatalogMergeTest, GroupThatHasServedReplacesAnUnusedOne) {
   EXPECT_EQ(merge_group_id(), 200);
   get_catalog().volumes.front().set_grant(1);
   EXPECT_EQ(merge_group_id(), 20) << "the recorded members are silent, and may have served too";
-  add_quorum_answer("");
+  add_quorum_answer("generation: 2");
   EXPECT_EQ(merge_group_id(), 200);
   add_quorum_answer("volume_size_bytes: 4096");
   EXPECT_EQ(merge_group_id(), 20);
@@ -263,7 +263,8 @@ TEST_F(CatalogMergeTest, ReturnOfARemovedGatewayKeepsTheJobsSinceTheLastMerge) {
 // A new kind also needs a line in CatalogRestorer::list_changes() if its rule changes it.
 TEST_F(CatalogMergeTest, EveryRecordKindHasARule) {
   auto& [cluster, nodes, gateways, volumes, stripes, snapshots, deletions, schedules, repositories,
-         lineages, batches, jobs, standbys, tenants, requests, converted_records] = get_catalog();
+         lineages, batches, jobs, standbys, tenants, requests, reserved_names, converted_records] =
+      get_catalog();
   add_quorum_answer("generation: 3 snapshot_epoch: 1 live_epochs: 1 live_sizes: 4096");
   get_inventory().nodes[1].inventory.set_highest_node_id(7);
   get_inventory().gateways["gateway"] = {};

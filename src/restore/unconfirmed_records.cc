@@ -61,10 +61,11 @@ void confirm_lost_standbys(std::vector<proto::VolumeRecord>& volumes,
 
 void restrict_unconfirmed_records(CatalogContents& catalog, bool is_continuation) {
   // A new record kind does not compile until it is named here, and so has a rule. The inventories
-  // decide `nodes`, `gateways`, `volumes` and `stripes`. `deletions`, `tenants` and `requests`
-  // start nothing.
+  // decide `nodes`, `gateways`, `volumes` and `stripes`. `deletions`, `tenants`, `requests` and
+  // `reserved_names` start nothing.
   auto& [cluster, nodes, gateways, volumes, stripes, snapshots, deletions, schedules, repositories,
-         lineages, batches, jobs, standbys, tenants, requests, converted_records] = catalog;
+         lineages, batches, jobs, standbys, tenants, requests, reserved_names, converted_records] =
+      catalog;
   recover_reference_key(*cluster, volumes);
   // The keep count may have been raised since, or a snapshot protected.
   for (proto::Schedule& schedule : schedules) {

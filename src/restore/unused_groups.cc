@@ -9,8 +9,9 @@ namespace steadydisk {
 UnusedGroups::UnusedGroups(const CatalogContents& catalog,
                            const std::map<uint64_t, VolumeRecords>& volumes, bool is_continuation) {
   const proto::ClusterRecord& cluster = *catalog.cluster;
-  may_replacement_be_silent_ = may_silent_nodes_hide_group(
-      cluster, [&](uint32_t id) -> const proto::NodeRecord& { return catalog.nodes[id - 1]; });
+  may_replacement_be_silent_ = may_silent_nodes_hold(
+      cluster, /*copy_count=*/2,
+      [&](uint32_t id) -> const proto::NodeRecord& { return catalog.nodes[id - 1]; });
   for (const auto& [id, records] : volumes) {
     const proto::VolumeRecord& volume = records.volume;
     const bool was_incomplete = volume.has_incomplete_merge();

@@ -42,7 +42,7 @@ uint64_t find_size(const VolumeRecords& records, const VolumeEvidence& evidence)
   const auto has_group = [&](uint32_t index) {
     const size_t min_count =
         index < get_layout(records.volume).get_group_count(evidence.get_exported_size()) ? 1 : 2;
-    return evidence.find_placement(index) != nullptr ||
+    return evidence.placements.contains(index) ||
            (evidence.groups.contains(index) &&
             evidence.groups.at(index).member_ids.size() >= min_count);
   };
@@ -101,7 +101,7 @@ void merge_group(proto::GroupRecord& group, const VolumeEvidence::Group& evidenc
 
 // For a group of which no member has answered.
 void adopt_placement(proto::GroupRecord& group, const proto::GroupPlacement& placement) {
-  if (group.generation() == 0 && group.id() != placement.group_id()) {
+  if (group.id() != placement.group_id()) {
     group.Clear();
     group.set_id(placement.group_id());
     copy_members(placement.members(), *group.mutable_voters());
@@ -492,6 +492,17 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bo
   volume.set_grant_without_handover(volume.grant() == volume.handover_grant() ? 0 : volume.grant());
 }
 
+// Only a gateway that already uses the selected groups may continue. Any other would be assigned
+// groups that may be outdated.
+void detach_from_competing_group(proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
+  const auto owner = evidence.assignments.find(volume.gateway());
+  if (!evidence.competing_node_ids.empty() && !volume.gateway().empty() &&
+      (owner == evidence.assignments.end() || !evidence.has_selected_groups(*owner->second))) {
+    end_operations(volume);
+    volume.set_is_fence_pending(true);
+  }
+}
+
 }  // namespace
 
 bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_t unix_seconds,
@@ -509,6 +520,7 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
     return !volume.name().empty();
   }
   const bool was_incomplete = volume.has_incomplete_merge();
+  const bool was_never_attached = records.was_never_attached();
   const uint64_t recorded_epoch =
       was_incomplete ? volume.incomplete_merge().snapshot_epoch() : volume.snapshot_epoch();
   if (!volume.is_ready() || size_bytes > volume.size_bytes()) {
@@ -519,9 +531,9 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
   }
   size_t quorum_count = 0;
   bool lacks_groups = evidence.get_exported_size() > size_bytes;
-  for (uint32_t index = 0; index < get_layout(records.volume).get_group_count(size_bytes);
-       ++index) {
-    if (const proto::GroupPlacement* placement = evidence.find_placement(index)) {
+  for (const auto& [index, placement] : evidence.placements) {
+    if (index < get_layout(records.volume).get_group_count(size_bytes) &&
+        !evidence.groups.contains(index)) {
       adopt_placement(records.groups[index], *placement);
     }
   }
@@ -533,13 +545,19 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
     }
   }
   volume.clear_incomplete_merge();
-  if (lacks_groups || quorum_count < get_layout(records.volume).get_group_count(size_bytes)) {
-    volume.mutable_incomplete_merge()->set_snapshot_epoch(recorded_epoch);
-    volume.mutable_incomplete_merge()->set_lacks_groups(lacks_groups);
+  if (lacks_groups || quorum_count < get_layout(records.volume).get_group_count(size_bytes) ||
+      !evidence.competing_node_ids.empty()) {
+    proto::VolumeRecord::IncompleteMerge& merge = *volume.mutable_incomplete_merge();
+    merge.set_snapshot_epoch(recorded_epoch);
+    merge.set_lacks_groups(lacks_groups);
+    merge.set_was_never_attached(was_never_attached);
+    merge.mutable_competing_node_ids()->Add(evidence.competing_node_ids.begin(),
+                                            evidence.competing_node_ids.end());
   }
   merge_snapshots(records, evidence, recorded_epoch, unix_seconds);
   merge_import(records, evidence, was_incomplete, cluster_version);
   merge_attachment(records, evidence, was_incomplete, cluster_version);
+  detach_from_competing_group(volume, evidence);
   // A revert can overlap a resize, and does not end until each ready group has its fence.
   if (volume.has_revert() && records.get_ready_group_count() > recorded_group_count) {
     volume.set_is_fence_pending(true);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/rare_path.h"
 #include "control/control_frame.h"
 #include "control/file_identity.h"
@@ -517,6 +518,12 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
     node->has_full_report = true;
     context_.state.clear_reports(*node);
     node->replicas.reserve(heartbeat.replicas_size());
+    node->sent_catalog_incarnation = 0;
+  }
+  if (const uint64_t incarnation = get_catalog_incarnation(context_.state.get_cluster_record());
+      context_.state.get_cluster_version() >= kRelease05Version && node->has_full_report &&
+      std::exchange(node->sent_catalog_incarnation, incarnation) != incarnation) {
+    get_commands(*node).set_catalog_incarnation(incarnation);
   }
   bool must_save_record = false;
   for (const proto::ReplicaReport& report : heartbeat.replicas()) {
@@ -625,8 +632,14 @@ void NodeRegistry::create_replica(const GroupEntry& group, const proto::MemberRe
     return;
   }
   request->second = now;
-  proto::CreateReplica& creation =
-      *get_commands(node, group.is_ready() ? kUrgent : kRoutine).add_creations();
+  proto::NodeCommands& commands = get_commands(node, group.is_ready() ? kUrgent : kRoutine);
+  if (context_.state.get_cluster_version() >= kRelease05Version) {
+    const uint64_t incarnation = get_catalog_incarnation(context_.state.get_cluster_record());
+    STEADYDISK_CHECK(member.id() < incarnation + kIdsPerIncarnation, "member_id={} incarnation={}",
+                     member.id(), incarnation);
+    commands.set_catalog_incarnation(incarnation);
+  }
+  proto::CreateReplica& creation = *commands.add_creations();
   creation.set_group_id(group.record.id());
   creation.set_member_id(member.id());
   creation.set_start_count(member.start_count());

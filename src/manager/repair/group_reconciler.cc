@@ -14,6 +14,7 @@
 #include "manager/state/group_racks.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/inherited_snapshots.h"
+#include "manager/state/reserved_names.h"
 #include "manager/state/rollback_evidence.h"
 #include "manager/state/unrepaired_groups.h"
 #include "manager/state/volume_copy.h"
@@ -84,9 +85,7 @@ bool is_spare_awaited(const GroupEntry& group) {
 // journal/bug-second-restore-selects-empty-group.md.
 void update_abandoned_voters(ClusterState& state, GroupEntry& group) {
   const auto may_exist = [&](const proto::MemberRecord& voter) {
-    const NodeState& node = state.get_node(voter.node_id());
-    return !node.record.is_replaced() &&
-           (!node.is_up() || node.is_late || node.replicas.contains(voter.id()));
+    return may_member_exist(state, voter);
   };
   if (!group.record.abandoned_voters().empty() &&
       std::ranges::count_if(group.record.abandoned_voters(), may_exist) < 2) {

@@ -97,6 +97,7 @@ struct NodeState {
   bool has_full_report = false;      // On the current connection.
   uint64_t requested_report_id = 0;  // Of the last ReportRequest.
   uint64_t answered_report_id = 0;
+  uint64_t sent_catalog_incarnation = 0;  // On the current connection.
   std::string failure;
   proto::NodeStatistics statistics;
   uint64_t sampled_rebuild_bytes = 0;

@@ -167,8 +167,9 @@ void ClusterState::record_complete_report(NodeId node_id) {
 // A node whose report has shown a replacement remains silent until the merge that it has started.
 void ClusterState::confirm_unused_groups() {
   if (!cluster_.has_unconfirmed_groups() || cluster_.is_restoring() ||
-      may_silent_nodes_hide_group(
-          cluster_, [&](NodeId id) -> const proto::NodeRecord& { return get_node(id).record; })) {
+      may_silent_nodes_hold(cluster_, /*copy_count=*/2, [&](NodeId id) -> const proto::NodeRecord& {
+        return get_node(id).record;
+      })) {
     return;
   }
   for (const auto& entry : get_volumes()) {

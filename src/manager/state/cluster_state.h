@@ -171,6 +171,12 @@ class ClusterState {
   // By name. SnapshotScheduler maintains it for the status.
   absl::btree_set<std::string>& get_failed_schedules() { return failed_schedules_; }
 
+  // By name. Only reserved_names.h changes them.
+  std::map<std::string, proto::ReservedName>& get_reserved_names() { return reserved_names_; }
+  const std::map<std::string, proto::ReservedName>& get_reserved_names() const {
+    return reserved_names_;
+  }
+
   TenantTable& get_tenants() { return tenants_; }
 
   const proto::DeletionRecord* find_deletion(uint64_t request_id) const;
@@ -202,6 +208,7 @@ class ClusterState {
   bool has_skipped_ids_ = false;
   std::deque<NodeState> nodes_;
   TenantTable tenants_;
+  std::map<std::string, proto::ReservedName> reserved_names_;
   std::map<std::string, GatewayState> gateways_;
   absl::btree_set<VolumeId> deferred_volume_ids_;
   absl::btree_set<std::string> dirty_gateway_names_;

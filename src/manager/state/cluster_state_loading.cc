@@ -78,6 +78,16 @@ Result<> ClusterState::load_processes(CatalogContents& contents) {
     gateways_[record.name()].export_marks = record.export_marks();
     gateways_[record.name()].is_removed = gateways_[record.name()].is_down = record.is_removed();
   }
+  for (const proto::ReservedName& record : contents.reserved_names) {
+    for (const proto::ReservedName::VoterSet& voter_set : record.voter_sets()) {
+      if (std::ranges::any_of(voter_set.voters(), [&](const proto::MemberRecord& voter) {
+            return voter.node_id() == 0 || voter.node_id() > nodes_.size();
+          })) {
+        return make_load_error(record);
+      }
+    }
+    reserved_names_[record.name()] = record;
+  }
   std::ranges::sort(contents.deletions, {}, &proto::DeletionRecord::sequence);
   deletions_.assign(contents.deletions.begin(), contents.deletions.end());
   return {};

@@ -270,6 +270,7 @@ std::optional<std::string> find_mergeable_volume(const ClusterState& state, Node
     if (group != nullptr && group->volume->record.has_incomplete_merge() &&
         !group->volume->record.incomplete_merge().may_have_replaced_groups() &&
         !group->volume->record.incomplete_merge().lacks_groups() &&
+        group->volume->record.incomplete_merge().competing_node_ids().empty() &&
         has_reported_quorum(*group->volume)) {
       return fmt::format("the copies of volume '{}' have returned", group->volume->record.name());
     }

@@ -11,6 +11,7 @@
 #include "manager/state/group_links.h"
 #include "manager/state/group_racks.h"
 #include "manager/state/group_stall.h"
+#include "manager/state/incomplete_volumes.h"
 #include "manager/state/names.h"
 #include "manager/state/node_space.h"
 #include "manager/state/unrepaired_groups.h"
@@ -310,6 +311,10 @@ class StatusService::StatusBuilder {
       status_.add_failed_schedules(name);
     }
     add_lost_standbys();
+    for (std::string& cause : describe_incomplete_volumes(state_)) {
+      is_degraded_ = true;
+      status_.add_causes(std::move(cause));
+    }
     context_.control_hosts.add_control_hosts(status_);
     context_.server.add_client_certificates(status_);
     if (const std::string& error = context_.server.get_audit_error(); !error.empty()) {

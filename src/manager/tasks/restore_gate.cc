@@ -2,6 +2,7 @@
 
 #include "manager/state/attachment_state.h"
 #include "manager/state/group_health.h"
+#include "manager/state/incomplete_volumes.h"
 #include "manager/state/lost_grants.h"
 #include "manager/state/revert_peers.h"
 #include "manager/state/rollback_evidence.h"
@@ -75,6 +76,9 @@ TaskOutcome RestoreGate::wait_for_quorum_reports(const VolumeState& volume, bool
     return Result<>{};
   }
   return wait_or_fail(is_expired, [&] {
+    if (!volume.record.incomplete_merge().competing_node_ids().empty()) {
+      return describe_competing_group(state_, volume);
+    }
     if (const Result<> complete = check_merge_is_complete(state_);
         !complete && volume.record.incomplete_merge().may_have_replaced_groups()) {
       return fmt::format("volume '{}' looks unused, but its data may be elsewhere: {}",

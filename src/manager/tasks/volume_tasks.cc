@@ -2,6 +2,7 @@
 
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
+#include "manager/state/reserved_names.h"
 #include "manager/state/volume_copy.h"
 #include "manager/state/volume_description.h"
 #include "manager/tasks/backup_requests.h"
@@ -20,6 +21,7 @@ namespace {
 constexpr uint64_t kSectorSize = 512;
 
 void erase_volume(const AdminContext& context, VolumeState& volume) {
+  reserve_volume_name(context.state, volume);
   for (const Member member : context.state.erase_volume(volume)) {
     context.nodes.delete_replica(member);
   }
@@ -198,6 +200,9 @@ class CreateVolumeTask final : public AdminTask {
         return usable;
       }
       if (state_.find_volume(record_.name()) == nullptr) {
+        if (const Result<> released = check_name_is_released(state_, record_.name()); !released) {
+          return wait_or_fail(is_expired, [&] { return released.error().message; });
+        }
         if (Outcome assigned =
                 assign_volume_key(context_, batch_->request, key_wrapping_, record_, is_expired);
             !assigned || !*assigned) {

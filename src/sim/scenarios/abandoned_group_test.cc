@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "sim/scenarios/restore_evidence_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -168,14 +167,37 @@ TEST_F(AbandonedOwnGroupTest, RestoreHidesNoAcknowledgedWrite) {
   expect_no_hidden_write();
 }
 
+// The name is reused as early as the manager allows, while one voter of the deleted volume remains.
 TEST_F(AbandonedOwnGroupTest, RestoreGivesAReusedNameToNoDeletedVolume) {
   ASSERT_NO_FATAL_FAILURE(create_volume_on_silent_nodes());
   ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+  for (NodeHost* node : {original_nodes[0], original_nodes[1]}) {
+    const Result<proto::AdminReply> reply =
+        execute_request("create_volumes { names: 'w' size_bytes: 4194304 }");
+    ASSERT_FALSE(reply);
+    EXPECT_THAT(reply.error().message, HasSubstr(node->get_name()));
+    world.get_network().set_link_blocked(node->get_name(), "manager0", false);
+    world.run_for(10s);
+  }
   ASSERT_NO_FATAL_FAILURE(create_filled_volume("w", 4 << 20, 2));
   detach_volume("w");
   restore_without_other_nodes();
-  const bool is_attached = attach_to_other_gateway();
-  run_expected_failure([&] { EXPECT_FALSE(is_attached); });
+  EXPECT_FALSE(attach_to_other_gateway());
+}
+
+TEST_F(AbandonedOwnGroupTest, ReservedNameOutlastsAFailoverAndEndsWithRemovals) {
+  ASSERT_NO_FATAL_FAILURE(create_volume_on_silent_nodes());
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  cluster.get_managers().front()->start();
+  world.run_for(30s);
+  EXPECT_FALSE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+  EXPECT_TRUE(execute_request("create_volumes { names: 'x' size_bytes: 4194304 }"));
+  ASSERT_TRUE(run_request("change_nodes {{ names: '{}' names: '{}' action: REMOVE force: true }}",
+                          original_nodes[0]->get_name(), original_nodes[1]->get_name()));
+  EXPECT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+  world.run_for(5s);
+  EXPECT_TRUE(list_records<proto::ReservedName>("reserved_name").empty());
 }
 
 TEST_F(AbandonedOwnGroupTest, OneSilentVoterDelaysNoCreation) {

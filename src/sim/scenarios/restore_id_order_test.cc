@@ -86,7 +86,7 @@ TEST_F(RestoreSilentIdTest, NewVolumeHasAHigherIdWhileTheNodesOfADeletedOneAreDo
   wait_for_merge();
   ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
   const uint64_t id = get_volume("w").id();
-  run_expected_failure([&] { EXPECT_GT(id, deleted_id); });
+  EXPECT_GT(id, deleted_id);
 }
 
 }  // namespace

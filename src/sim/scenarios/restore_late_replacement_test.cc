@@ -1,6 +1,5 @@
 // The nodes of a group that has replaced the backup's group start after the restore's first merge.
 #include "sim/scenarios/restore_evidence_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -41,7 +40,6 @@ class RestoreLateReplacementTest : public RestoreEvidenceFixture {
     world.run_for(30s);
   }
 
-  // The remedy is another restore while every node is up.
   void verify_repeated_restore() {
     start_restore();
     wait_for_merge();
@@ -54,15 +52,26 @@ class RestoreLateReplacementTest : public RestoreEvidenceFixture {
 TEST_F(RestoreLateReplacementTest, AttachedVolumeStaysInTheCatalog) {
   ASSERT_NO_FATAL_FAILURE(create_replaced_volume(4 << 20));
   restore_with_late_voters();
-  run_expected_failure([&] { EXPECT_EQ(std::ranges::count(list_volume_names(), "w"), 1); });
+  EXPECT_EQ(std::ranges::count(list_volume_names(), "w"), 1);
+  EXPECT_TRUE(verify_export("w", 2));
   verify_repeated_restore();
 }
 
 TEST_F(RestoreLateReplacementTest, AttachedVolumeWithTwoGroupsAdoptsTheReplacement) {
   ASSERT_NO_FATAL_FAILURE(create_replaced_volume(8 << 20));
   restore_with_late_voters();
-  run_expected_failure([&] { EXPECT_EQ(wait_until_healthy(), std::nullopt); });
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+  EXPECT_TRUE(verify_export("w", 2));
   verify_repeated_restore();
+}
+
+// The first merge takes the grant from the second group, and has no member of the first.
+TEST_F(RestoreLateReplacementTest, DetachedVolumeWithTwoGroupsAdoptsTheReplacement) {
+  ASSERT_NO_FATAL_FAILURE(create_replaced_volume(8 << 20));
+  detach_volume("w");
+  restore_with_late_voters();
+  ASSERT_TRUE(attach_volume("w"));
+  EXPECT_TRUE(verify_export("w", 2));
 }
 
 }  // namespace

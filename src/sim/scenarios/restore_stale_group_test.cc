@@ -1,9 +1,10 @@
 // Two groups have served at one index of a volume, and the current one has a single copy left.
+#include <gmock/gmock.h>
+
 #include <algorithm>
 #include <vector>
 
 #include "sim/scenarios/restore_evidence_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -25,6 +26,7 @@ class RestoreStaleGroupTest : public RestoreEvidenceFixture {
     ASSERT_NO_FATAL_FAILURE(start_nodes(nodes));
     ASSERT_NO_FATAL_FAILURE(write_volume(2));
     detach_volume("w");
+    stale_backup_ = cluster.get_etcd().get_items();
 
     nodes = list_group_nodes(get_volume("w").groups(0), 3);
     crash_nodes(nodes);
@@ -61,7 +63,10 @@ class RestoreStaleGroupTest : public RestoreEvidenceFixture {
   }
 
   // Two voters lose their disks, and the third starts after the restore of a current backup.
-  void restore_with_one_late_copy() {
+  void restore_with_one_late_copy() { start_late_node(restore_without_current_copies()); }
+
+  // Returns the node with the last current copy.
+  NodeHost& restore_without_current_copies() {
     const std::vector<NodeHost*> nodes = list_group_nodes(get_volume("w").groups(0), 3);
     crash_nodes(nodes);
     replace_disk(*nodes[0]);
@@ -72,11 +77,16 @@ class RestoreStaleGroupTest : public RestoreEvidenceFixture {
     start_restore();
     wait_for_merge();
     world.run_for(10s);
-    nodes[2]->start();
+    return *nodes[2];
+  }
+
+  void start_late_node(NodeHost& node) {
+    node.start();
     wait_for_merge();
     world.run_for(30s);
   }
 
+  SimulatedEtcd::Items stale_backup_;
   uint64_t current_group_id_ = 0;
 };
 
@@ -88,8 +98,61 @@ TEST_F(RestoreStaleGroupTest, AttachedVolumeKeepsItsCurrentGroup) {
 TEST_F(RestoreStaleGroupTest, DetachedVolumeKeepsItsCurrentGroup) {
   detach_volume("w");
   restore_with_one_late_copy();
-  const uint64_t group_id = get_volume("w").groups(0).group_id();
-  run_expected_failure([&] { EXPECT_EQ(group_id, current_group_id_); });
+  EXPECT_EQ(get_volume("w").groups(0).group_id(), current_group_id_);
+}
+
+TEST_F(RestoreStaleGroupTest, VolumeWaitsForTheLastCurrentCopyAndKeepsEveryCopy) {
+  detach_volume("w");
+  const auto count_served_copies = [&] {
+    const uint64_t volume_id = get_volume("w").id();
+    size_t count = 0;
+    for (NodeHost* node : list_nodes()) {
+      count += std::ranges::count_if(node->get_store()->list_replicas(), [&](const auto* replica) {
+        return replica->get_metadata().label.volume_id == volume_id &&
+               replica->get_applied_state().head.volume_size_bytes != 0;
+      });
+    }
+    return count;
+  };
+  const size_t copy_count = count_served_copies();
+  NodeHost& late_node = restore_without_current_copies();
+  EXPECT_FALSE(attach_volume("w"));
+  EXPECT_THAT(get_status().causes(),
+              testing::Contains(testing::HasSubstr("it waits for nodes " + late_node.get_name())));
+  start_late_node(late_node);
+  EXPECT_GE(count_served_copies(), copy_count - 2);
+  EXPECT_NE(late_node.find_replica(current_group_id_), nullptr);
+}
+
+TEST_F(RestoreStaleGroupTest, WaitingVolumeCanBeDeletedAndItsDeadNodeRemoved) {
+  detach_volume("w");
+  const NodeHost& dead_node = restore_without_current_copies();
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'w' force: true }"));
+  EXPECT_TRUE(run_request("change_nodes {{ names: '{}' action: REMOVE force: true }}",
+                          dead_node.get_name()));
+}
+
+// The backup has the stale group, whose disks have returned.
+TEST_F(RestoreStaleGroupTest, RestoreOfTheStaleGroupServesNoOldData) {
+  detach_volume("w");
+  set_backup(stale_backup_);
+  mark_backup();
+  start_restore();
+  wait_for_merge();
+  EXPECT_FALSE(attach_volume("w"));
+  EXPECT_THAT(get_status().causes(), testing::Contains(testing::HasSubstr("hold other data")));
+  expect_stable_leader();
+
+  // One at a time, the stale group would be repaired.
+  const std::vector<NodeHost*> stale_nodes = list_group_nodes(get_volume("w").groups(0), 3);
+  crash_nodes(stale_nodes);
+  for (NodeHost* node : stale_nodes) {
+    replace_disk(*node);
+  }
+  world.run_for(30s);
+  wait_for_merge();
+  ASSERT_TRUE(attach_volume("w"));
+  EXPECT_TRUE(verify_export("w", 3));
 }
 
 }  // namespace
