@@ -78,6 +78,20 @@ refuse it, and files and many drives have no reservations. So one copy can be da
 acknowledge after one write. So either every acknowledgement waits for a read that follows its write, or A can acknowledge until its next read, for 1 s. The first is the two
 sequential operations that make takeovers miss 10 ms. This case equals the documented limit of a disk image that runs beside its paused original.
 
+That read was then built, to measure it: each durable write waited for a read of the claim, and concurrent writes shared one. `OwnerWithAFrozenClockAcknowledgesNothingAfterATakeover` passed.
+These are three alternating runs of `bench storm --scale 0.06` in the `dev` build, on ten cores of a busy machine:
+
+| Write latency, ms | Without the read | With it |
+| --- | --- | --- |
+| Median without TLS | 0.71, 0.75, 0.80 | 0.91, 1.04, 1.02 |
+| Median in the storm | 0.82, 0.94, 1.07 | 1.05, 1.22, 1.19 |
+| p99 without TLS | 1.7, 2.0, 2.2 | 2.6, 3.2, 2.4 |
+| p99 in the storm | 3.4, 3.9, 4.3 | 4.6, 4.8, 3.8 |
+
+On tmpfs without a device model, `bench speed` showed no difference. The figures are a lower bound, since a write must not share a read that began before its completion. Every write of every cluster would
+pay 0.1 to 0.3 ms, so it was not kept. One option remains unbuilt: record the machine in the claim, and treat a takeover from another machine like a copied store, which waits for `node confirm-move`. It costs no
+latency, but it only asks the operator for today's remedy, and containers and cloned images have no reliable machine id.
+
 If both claim blocks are unreadable or corrupt, the lease is renewed anyway. Otherwise two bad sectors would stop a node that has no second path.
 
 ## Tests

@@ -68,6 +68,17 @@ it equals the ring of a guest without B, which must be served. Only a record in 
 is the flags, and a driver that compares that whole field would omit its kicks for good. B's gateway cannot write to A's ring either, which the guest may have
 freed. `UnstartedDiskTest.GuestWaitsForADiskOnAnotherGateway` has such a ring, and is an expected failure.
 
+### An attempt to refuse that ring
+
+A ring with a history and no stop order was made to wait for a last device, instead of counting as one. That passed the expected failure. But three tests of intact guests then waited for good:
+`DiskThatTheGuestDoesNotUseDelaysNoOther`, `DetachOfTheMissingDiskEndsTheWait` and `LastDiskThatHasResumedAtTheSourceEndsTheWait`. By the same rule, no guest could leave a host whose gateway is dead, and none
+could migrate while paused. So it was not kept. Two designs would spare those guests, and were not built:
+
+| Design | What it leaves or costs |
+| --- | --- |
+| Each running ring holds the number of its guest's started disks in its flags, which a driver with event indexes ignores. The destination waits for that many. | It misses a disk that is added after A's gateway has died, and drivers without event indexes. A disk that is removed meanwhile stalls an intact guest. Each gateway must poll the guest's locks. |
+| B completes no request during a migration while a started disk of its guest has not joined the dirty log. Its death then loses no page. | It is complete. But QEMU enables the disks' logging in turn, so B must drain its requests before it answers in every migration. The lock of a released disk would stall B through each later migration. |
+
 ## A released disk leaves its lock (open)
 
 **Found by** an independent tester (a model) of the stop order, which caused it. Disk A's gateway dies during a migration, and the guest unbinds A before QEMU reconnects.
