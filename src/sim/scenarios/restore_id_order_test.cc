@@ -1,7 +1,6 @@
 // A standby takes the backups with the highest volume id for those of a name's newest volume.
 #include "catalog/id_ranges.h"
 #include "sim/scenarios/restore_evidence_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
