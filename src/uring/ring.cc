@@ -17,6 +17,10 @@ constexpr unsigned kCompletionQueueSize = 2048;
 constexpr size_t kReceiveBufferSize = 32 << 10;
 constexpr Duration kWorkerRetryDelay = 10s;
 
+// Without this flag of Linux 6.15, a loop that waits with a receive pending counts as iowait.
+constexpr unsigned kFeatureNoIowait = 1U << 17;
+constexpr unsigned kEnterNoIowait = 1U << 7;
+
 uint16_t get_buffer_id(const io_uring_cqe& completion) {
   return completion.flags >> IORING_CQE_BUFFER_SHIFT;
 }
@@ -136,9 +140,10 @@ void Ring::submit_and_wait(Duration timeout) {
                                                           : 0};
   ring_.sq.sqe_head = ring_.sq.sqe_tail;
   io_uring_smp_store_release(ring_.sq.ktail, ring_.sq.sqe_tail);
-  const long result =
-      syscall(__NR_io_uring_enter, ring_.ring_fd, io_uring_sq_ready(&ring_), should_wait ? 1 : 0,
-              IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG, &argument, sizeof(argument));
+  const unsigned flags = IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG |
+                         ((ring_.features & kFeatureNoIowait) != 0 ? kEnterNoIowait : 0);
+  const long result = syscall(__NR_io_uring_enter, ring_.ring_fd, io_uring_sq_ready(&ring_),
+                              should_wait ? 1 : 0, flags, &argument, sizeof(argument));
   STEADYDISK_CHECK(
       result >= 0 || errno == ETIME || errno == EINTR || errno == EAGAIN || errno == EBUSY,
       "io_uring_enter: {}", std::strerror(errno));
