@@ -12,6 +12,7 @@
 #include "base/logging.h"
 #include "daemon/network_profile_parser.h"
 #include "posix/files.h"
+#include "uring/poll_quota.h"
 
 namespace steadydisk {
 
@@ -57,6 +58,9 @@ Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig&
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
   start_asynchronous_logging(log_level);
+  if (config.max_poll_duration > 0s) {
+    start_poll_quota_monitor();
+  }
   return UringEventLoop::create({.max_poll_duration = config.max_poll_duration.value_or(0s),
                                  .receive_buffer_count = config.receive_buffer_count,
                                  .keep_alive_idle_time = config.keep_alive_idle_time})

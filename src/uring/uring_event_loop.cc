@@ -9,6 +9,7 @@
 
 #include "io/owner_thread.h"
 #include "posix/descriptor.h"
+#include "uring/poll_quota.h"
 #include "uring/ring.h"
 
 namespace steadydisk {
@@ -184,7 +185,7 @@ Instant UringEventLoop::wait_for_events() {
     }
     return now;
   }
-  if (poll_policy_.should_poll(now, now)) {
+  if (poll_policy_.should_poll(now, now) && does_quota_allow_polling()) {
     poll_for_events(now, deadline);
   }
   const Instant poll_end_time = get_time();
