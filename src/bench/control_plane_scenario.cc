@@ -1,13 +1,18 @@
 #include <algorithm>
 #include <cmath>
 #include <csignal>
+#include <fstream>
+#include <future>
 #include <iterator>
 
 #include "admin/blocking_admin.h"
+#include "bench/emulation/delay_proxy.h"
 #include "bench/emulation/emulated_fleet.h"
 #include "bench/harness/cluster_run.h"
 #include "bench/harness/host.h"
 #include "bench/scenarios.h"
+#include "bench/status_poller.h"
+#include "cluster/cluster_layout.h"
 
 namespace steadydisk::bench {
 namespace {
@@ -20,6 +25,13 @@ struct FleetShape {
 
 constexpr FleetShape kLargestShape{1000, 25, 50};
 constexpr FleetShape kThreeRackShape{400, 3, 30};
+constexpr FleetShape kOverloadedShape{1000, 10, 100};
+constexpr uint32_t kTakeoversPerSecond = 1000;
+constexpr uint32_t kAttachingClientCount = 32;  // With overloaded hosts. Otherwise there is one.
+// As when a rack of 400 real hosts was lost. See journal/manager-headroom.md.
+constexpr uint32_t kDisksPerStalledGroup = 1000;
+constexpr Duration kGroupStallDuration = 58s;
+constexpr Duration kEtcdDelay = 10ms;
 constexpr uint32_t kMinHostCount = 25;
 constexpr uint64_t kDiskBytes = 24 * kGiB;  // 8 groups.
 constexpr uint32_t kManagerCount = 3;
@@ -35,6 +47,20 @@ constexpr AdminTimeouts kAdminTimeouts{.leader_timeout = 30s};
 
 std::string format_volume_name(uint32_t index) { return fmt::format("disk-{}", index); }
 
+FleetShape select_shape(const BenchOptions& options) {
+  FleetShape shape = options.has_three_racks ? kThreeRackShape : kLargestShape;
+  shape = options.has_overloaded_hosts ? kOverloadedShape : shape;
+  shape.disks_per_host = options.disks_per_host.value_or(shape.disks_per_host);
+  return shape;
+}
+
+// Of the thread that runs the process's event loop. Zero if the process does not exist.
+double read_main_thread_seconds(pid_t pid) {
+  uint64_t nanoseconds = 0;
+  std::ifstream(fmt::format("/proc/{0}/task/{0}/schedstat", pid)) >> nanoseconds;
+  return to_seconds(Duration(nanoseconds));
+}
+
 // Real managers and etcd, with an emulated fleet. After an abort every step returns at once.
 class ControlPlaneRun : private LoadRun {
  public:
@@ -42,7 +68,7 @@ class ControlPlaneRun : private LoadRun {
       : LoadRun(report, 1, options.seed),
         report_(report),
         options_(options),
-        shape_(options.has_three_racks ? kThreeRackShape : kLargestShape),
+        shape_(select_shape(options)),
         host_count_(std::max(kMinHostCount, scale_count(shape_.host_count, options))) {}
 
   void run_steps() {
@@ -50,6 +76,9 @@ class ControlPlaneRun : private LoadRun {
                          &ControlPlaneRun::attach_volumes};
     if (options_.has_three_racks) {
       steps.push_back(&ControlPlaneRun::restart_rack);
+    } else if (options_.has_overloaded_hosts) {
+      steps.insert(steps.end(),
+                   {&ControlPlaneRun::overload_hosts, &ControlPlaneRun::fail_rack_during_snapshot});
     } else {
       steps.insert(steps.end(), {&ControlPlaneRun::run_nights, &ControlPlaneRun::measure_idle_cost,
                                  &ControlPlaneRun::fail_managers, &ControlPlaneRun::restart_cluster,
@@ -64,6 +93,8 @@ class ControlPlaneRun : private LoadRun {
   }
 
  private:
+  using PendingReply = std::future<Result<proto::AdminReply>>;
+
   void start_cluster() {
     const auto directory = create_temporary_directory(options_.directory.value_or("/var/tmp"));
     if (!check_result(directory)) {
@@ -75,13 +106,28 @@ class ControlPlaneRun : private LoadRun {
                      {"host_count", host_count_},
                      {"disk_count", host_count_ * shape_.disks_per_host}};
     begin_step(fmt::format("starting {} emulated hosts", host_count_));
+    ClusterOptions cluster_options{.manager_count = kManagerCount,
+                                   .capacity_bytes = 0,
+                                   .has_tls = options_.has_tls,
+                                   .manager_settings = options_.manager_settings,
+                                   .is_control_plane_only = true,
+                                   .program_path = options_.program_path};
+    if (options_.has_overloaded_hosts) {
+      auto proxy = DelayProxy::start_proxy(kEtcdDelay, [path = directory_] {
+        const Result<ClusterLayout> layout = ClusterLayout::load_layout(path);
+        return layout ? layout->get_address({ProcessRole::kEtcd}) : "";
+      });
+      if (!check_result(proxy)) {
+        return;
+      }
+      etcd_proxy_ = std::move(*proxy);
+      // etcd's certificate must name the proxy's host.
+      cluster_options.hosts = ClusterHosts{.default_address = "127.0.0.1"};
+      cluster_options.manager_settings.insert(
+          {{"etcd", etcd_proxy_->get_address()}, {"rack_timeout", "5s"}});
+    }
     const auto started =
-        LocalCluster::start_cluster(directory_, {.manager_count = kManagerCount,
-                                                 .capacity_bytes = 0,
-                                                 .has_tls = options_.has_tls,
-                                                 .manager_settings = options_.manager_settings,
-                                                 .is_control_plane_only = true,
-                                                 .program_path = options_.program_path})
+        LocalCluster::start_cluster(directory_, cluster_options)
             .and_then([&](LocalCluster cluster) {
               cluster_ = std::move(cluster);
               return EmulatedFleet::create_fleet(cluster_->get_client_config().manager_addresses,
@@ -101,22 +147,96 @@ class ControlPlaneRun : private LoadRun {
     for (uint32_t index = 0; index < host_count_ * shape_.disks_per_host; ++index) {
       request.mutable_create_volumes()->add_names(format_volume_name(index));
     }
-    report_.add_measurement("create_volumes_seconds", run_request(request));
+    creation_seconds_ = run_request(request);
+    report_.add_measurement("create_volumes_seconds", creation_seconds_);
   }
 
   void attach_volumes() {
     begin_step("attaching volumes");
-    double seconds = 0;
-    for (uint32_t host_index = 0; host_index < host_count_; ++host_index) {
+    const uint32_t client_count = options_.has_overloaded_hosts ? kAttachingClientCount : 1;
+    const Instant start_time = get_time();
+    std::deque<PendingReply> replies;
+    for (uint32_t host_index = 0; host_index < host_count_ && !is_aborted(); ++host_index) {
       proto::AdminRequest request;
       request.mutable_attach_volumes()->set_gateway(EmulatedFleet::format_host_name(host_index));
       for (uint32_t index = 0; index < shape_.disks_per_host; ++index) {
         request.mutable_attach_volumes()->add_names(
             format_volume_name(host_index * shape_.disks_per_host + index));
       }
-      seconds += run_request(request);
+      replies.push_back(start_request(request));
+      while (replies.size() >= (host_index + 1 < host_count_ ? client_count : 1)) {
+        check_result(replies.front().get());
+        replies.pop_front();
+        wait_until([] { return true; });
+      }
     }
+    const double seconds = is_aborted() ? kNotMeasured : to_seconds(get_time() - start_time);
     report_.add_measurement("attach_volumes_seconds", seconds);
+    if (options_.has_overloaded_hosts) {
+      report_.add_target(
+          "provisioning_seconds_per_12000_disks",
+          (creation_seconds_ + seconds) * 12'000 / (host_count_ * shape_.disks_per_host),
+          Bound::kAtMost, 20);
+    }
+  }
+
+  void overload_hosts() {
+    begin_step("takeovers");
+    wait_for_health(get_time(), 0);
+    fleet_->overload_hosts(kTakeoversPerSecond);
+    sleep_until(get_time() + 2s);
+    measure_leader("steady", [&] { sleep_until(get_time() + kIdleDuration); });
+    report_.add_target("needless_replacement_count", fleet_->get_statistics().replacement_count,
+                       Bound::kAtMost, 0);
+  }
+
+  void fail_rack_during_snapshot() {
+    const Instant start_time = mark_event("one rack stopped");
+    for (uint32_t index = 0; index < host_count_; index += shape_.rack_count) {
+      fleet_->pause_host(index);
+    }
+    fleet_->stall_groups(host_count_ * shape_.disks_per_host / kDisksPerStalledGroup,
+                         kGroupStallDuration);
+    report_.add_measurement("rack_voter_count", fleet_->get_statistics().stopped_voter_count);
+    proto::AdminRequest request;
+    request.mutable_create_snapshots()->set_snapshot("nightly");
+    PendingReply reply = start_request(request);
+    measure_leader("replacement", [&] {
+      report_.add_target("rack_replacement_seconds", wait_for_replacements(start_time),
+                         Bound::kAtMost, 5);
+    });
+    measure_leader("rebuild", [&] {
+      wait_until([&] { return reply.wait_for(0s) == std::future_status::ready; });
+      report_.add_measurement("snapshot_all_seconds", to_seconds(get_time() - start_time));
+    });
+    const Result<proto::AdminReply> result = reply.get();
+    report_.add_target("failed_snapshot_request_count", result ? 0 : 1, Bound::kAtMost, 0);
+    report_.details["snapshot_error"] = result ? "" : result.error().message;
+  }
+
+  // Runs `wait` with a status request each second.
+  void measure_leader(const std::string& phase, const std::function<void()>& wait) {
+    const pid_t pid = find_leader().pid.value_or(0);
+    const Instant start_time = get_time();
+    const double initial_seconds = read_main_thread_seconds(pid);
+    StatusPoller poller(cluster_->get_client_config());
+    wait();
+    const double busy_fraction =
+        (read_main_thread_seconds(pid) - initial_seconds) / to_seconds(get_time() - start_time);
+    const StatusPoller::Summary summary = poller.stop_polling();
+    report_.add_target(phase + "_leader_busy_percent", 100 * busy_fraction, Bound::kAtMost, 30);
+    report_.add_measurement(phase + "_median_status_seconds", summary.median_seconds);
+    report_.add_target(phase + "_longest_status_seconds",
+                       summary.failure_count == 0 ? summary.longest_seconds : kNotMeasured,
+                       Bound::kAtMost, 0.2);
+    report_.add_target(phase + "_unavailable_group_count", summary.max_unavailable_group_count,
+                       Bound::kAtMost, 0);
+  }
+
+  PendingReply start_request(const proto::AdminRequest& request) const {
+    return std::async(std::launch::async, [config = cluster_->get_client_config(), request] {
+      return send_admin_request(config, request, kAdminTimeouts);
+    });
   }
 
   void run_nights() {
@@ -341,6 +461,8 @@ class ControlPlaneRun : private LoadRun {
   FleetShape shape_;
   uint32_t host_count_;  // Scaled.
   std::filesystem::path directory_;
+  double creation_seconds_ = 0;
+  std::unique_ptr<DelayProxy> etcd_proxy_;
   std::optional<LocalCluster> cluster_;
   std::unique_ptr<EmulatedFleet> fleet_;
 };

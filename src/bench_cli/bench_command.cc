@@ -153,6 +153,13 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
         .add_flag("--three-racks", options.has_three_racks,
                   "Only stop and restart one of three racks, with 400 hosts")
         ->excludes("--nights");
+    command
+        .add_flag("--overloaded", options.has_overloaded_hosts,
+                  "Only lose a rack during a snapshot, with takeovers, queries and a slow etcd")
+        ->excludes("--nights", "--three-racks");
+    command
+        .add_option("--disks-per-host", options.disks_per_host, "Default: 50, or as the mode has")
+        ->check(make_range_validator(1, 200));
   } else {  // Its emulated hosts have no credentials.
     command.add_flag("--encrypt", options.is_encrypted, "Encrypt the volumes");
   }

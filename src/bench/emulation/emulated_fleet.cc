@@ -58,6 +58,7 @@ void EmulatedFleet::run_thread(uint32_t host_count, uint32_t rack_count,
     return;
   }
   ProcessRuntime process(**loop);
+  runtime_.emplace(process.get_runtime());
   Result<> result;
   for (uint32_t index = 0; index < host_count && result; ++index) {
     proto::RegisterNode registration;
@@ -81,6 +82,7 @@ void EmulatedFleet::run_thread(uint32_t host_count, uint32_t rack_count,
   if (result) {
     (*loop)->run();
   }
+  takeovers_.reset();
   hosts_.clear();
   tls_networks_.clear();
 }
@@ -108,6 +110,25 @@ void EmulatedFleet::kill_host(uint32_t index) {
 
 void EmulatedFleet::pause_host(uint32_t index) {
   run_on_thread([&] { hosts_[index].node.pause_process(); });
+}
+
+void EmulatedFleet::overload_hosts(uint32_t takeovers_per_second) {
+  run_on_thread([&] {
+    shared_.is_overloaded = true;
+    takeovers_.emplace(*runtime_, shared_, takeovers_per_second);
+  });
+}
+
+void EmulatedFleet::stall_groups(uint32_t count, Duration duration) {
+  const auto is_running = [&](Member voter) { return shared_.nodes[voter.node_id]->is_running(); };
+  run_on_thread([&] {
+    for (auto& [group_id, group] : shared_.groups) {
+      if (count > 0 && std::ranges::all_of(group.membership.voters, is_running)) {
+        group.stall_end_time = loop_->get_time() + duration;
+        --count;
+      }
+    }
+  });
 }
 
 std::vector<MemberId> EmulatedFleet::list_member_ids(const std::vector<uint32_t>& host_indexes) {

@@ -7,6 +7,7 @@
 
 #include "bench/emulation/emulated_gateway.h"
 #include "bench/emulation/emulated_node.h"
+#include "bench/emulation/takeover_generator.h"
 #include "tls/tls_network.h"
 #include "uring/uring_event_loop.h"
 
@@ -43,6 +44,10 @@ class EmulatedFleet {
   void start_host(uint32_t index);
   void kill_host(uint32_t index);
   void pause_host(uint32_t index);
+  // Sets EmulatedGroups::is_overloaded, and starts takeovers in the groups that exist.
+  void overload_hosts(uint32_t takeovers_per_second);
+  // Stops the commits of `count` groups whose voters are all running.
+  void stall_groups(uint32_t count, Duration duration);
   Statistics get_statistics();
   Shortages count_shortages();
   // Ascending, and without the spares.
@@ -74,6 +79,8 @@ class EmulatedFleet {
   EmulatedGroups shared_;
   std::deque<TlsNetwork> tls_networks_;
   std::deque<Host> hosts_;
+  std::optional<Runtime> runtime_;
+  std::optional<TakeoverGenerator> takeovers_;
   std::jthread thread_;
 };
 

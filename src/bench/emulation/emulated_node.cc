@@ -7,6 +7,13 @@ namespace {
 
 constexpr uint64_t kReplicaBytes = uint64_t{1} << 30;
 constexpr int kLatencyStageCount = 6;
+// An overloaded host. See journal/manager-headroom.md for the measurements behind these.
+constexpr Duration kMaxCommitDuration = 200ms;
+constexpr Duration kFillDuration = 400ms;
+constexpr Duration kMaxHeartbeatDelay = 30ms;
+constexpr Duration kStallDuration = 300ms;
+constexpr double kStallProbability = 0.001;  // For each heartbeat.
+constexpr uint64_t kBackgroundBytesPerSecond = 20'000'000;
 
 }  // namespace
 
@@ -96,6 +103,7 @@ void EmulatedNode::handle_command(const proto::FromManager& message) {
   }
   for (const proto::DeleteReplica& deletion : message.node_commands().deletions()) {
     replicas_.erase(deletion.member_id());
+    fill_end_times_.erase(deletion.member_id());
     spares_.erase(deletion.member_id());
     report_replica(deletion.member_id());
   }
@@ -132,8 +140,22 @@ void EmulatedNode::create_replica(const proto::CreateReplica& creation) {
 void EmulatedNode::report_replica(MemberId member_id) {
   changed_member_ids_.push_back(member_id);
   if (heartbeat_timer_.is_pending() && !report_timer_.is_pending()) {
-    report_timer_.start(kReportDelay, [this] { send_heartbeat(/*is_full_report=*/false); });
+    report_timer_.start(std::max(kReportDelay, stall_end_time_ - runtime_.loop.get_time()),
+                        [this] { send_heartbeat(/*is_full_report=*/false); });
   }
+}
+
+bool EmulatedNode::advance_fill(MemberId member_id) {
+  if (fill_times_.contains(member_id) || !shared_.is_overloaded) {
+    return !fill_times_.contains(member_id);
+  }
+  const Instant now = runtime_.loop.get_time();
+  const auto [fill, is_new] =
+      fill_end_times_.try_emplace(member_id, std::max(now, last_fill_end_time_) + kFillDuration);
+  if (is_new) {
+    last_fill_end_time_ = fill->second;
+  }
+  return fill->second <= now && fill_end_times_.erase(member_id) > 0;
 }
 
 // Every member's size changes all the time, as under load after a snapshot.
@@ -145,6 +167,12 @@ void EmulatedNode::send_periodic_heartbeat() {
     }
     return entry.second <= now;
   });
+  for (const auto& [member_id, end_time] : fill_end_times_) {
+    if (end_time <= runtime_.loop.get_time() && !fill_times_.contains(member_id)) {
+      changed_member_ids_.push_back(member_id);
+    }
+  }
+  rebuild_received_bytes_ += fill_end_times_.empty() ? 0 : kBackgroundBytesPerSecond / 10;
   auto next = replicas_.lower_bound(next_refreshed_member_id_);
   for (size_t count = 0; count < kMaxSizeRefreshesPerHeartbeat && next != replicas_.end();
        ++count) {
@@ -152,7 +180,15 @@ void EmulatedNode::send_periodic_heartbeat() {
   }
   next_refreshed_member_id_ = next == replicas_.end() ? 0 : next->first;
   send_heartbeat(/*is_full_report=*/false);
-  heartbeat_timer_.start(kHeartbeatInterval, [this] { send_periodic_heartbeat(); });
+  Duration delay{};
+  if (Random& random = runtime_.get_random("emulated_node"); shared_.is_overloaded) {
+    delay = random.draw_duration(0ms, kMaxHeartbeatDelay);
+    if (random.draw_chance(kStallProbability)) {
+      delay = kStallDuration;
+      stall_end_time_ = runtime_.loop.get_time() + kHeartbeatInterval + delay;
+    }
+  }
+  heartbeat_timer_.start(kHeartbeatInterval + delay, [this] { send_periodic_heartbeat(); });
 }
 
 void EmulatedNode::send_heartbeat(bool is_full_report) {
@@ -165,6 +201,12 @@ void EmulatedNode::send_heartbeat(bool is_full_report) {
   statistics.set_write_limit_bytes(registration_.capacity_bytes() / 100 * 95);
   statistics.set_used_bytes(replicas_.size() * kReplicaBytes);
   statistics.set_background_limit("foreground latency");
+  if (shared_.is_overloaded) {
+    statistics.set_background_rate_bytes_per_second(kBackgroundBytesPerSecond);
+    statistics.set_rebuild_received_bytes(rebuild_received_bytes_);
+    heartbeat.mutable_health();
+    heartbeat.mutable_links();
+  }
   for (int index = 0; index < kLatencyStageCount; ++index) {
     proto::LatencySummary& latency = *statistics.add_latencies();
     latency.set_stage("commit");
@@ -210,13 +252,16 @@ void EmulatedNode::fill_report(MemberId member_id, bool is_full_report,
   const bool is_voter = contains_member(group.membership.voters, member_id);
   if (is_voter) {
     state.membership_version = group.membership.get_version();
-    state.is_complete = state.is_complete || !fill_times_.contains(member_id);
+    state.is_complete = state.is_complete || advance_fill(member_id);
   }
   report.set_group_id(group.id);
   report.set_is_verified(true);
   report.set_is_complete(state.is_complete);
   report.set_is_committed_voter(state.membership_version != 0);
   report.set_is_primary(is_voter && group.primary_id == member_id);
+  if (report.is_primary() && group.lagging_member_id != 0) {
+    report.add_lagging_member_ids(group.lagging_member_id);
+  }
   report.set_term(group.position.term);
   report.set_membership_version(state.membership_version);
   report.set_used_bytes(state.is_complete ? kReplicaBytes + heartbeat_count_ : 0);
@@ -240,13 +285,29 @@ void EmulatedNode::accept_connection(std::unique_ptr<Connection> connection) {
     } else if (std::holds_alternative<Echo>(message)) {
       (*channel)->send(message);
     } else if (const auto* request = std::get_if<CommitRequest>(&message)) {
-      (*channel)->send(commit_request(*request));
+      start_commit(*channel, *request);
     }
   };
-  *channel = std::make_unique<Channel>(
+  *channel = std::make_shared<Channel>(
       std::move(connection), Channel::Handlers{handle_message, [this, channel](const Error&) {
                                                  channels_.erase(channel);
                                                }});
+}
+
+void EmulatedNode::start_commit(const std::shared_ptr<Channel>& channel,
+                                const CommitRequest& request) {
+  if (!shared_.is_overloaded) {
+    channel->send(commit_request(request));
+    return;
+  }
+  const Duration delay =
+      runtime_.get_random("emulated_node").draw_duration(0ms, kMaxCommitDuration);
+  runtime_.loop.start_timer(
+      runtime_.loop.get_time() + delay, [this, reference = std::weak_ptr(channel), request] {
+        if (const std::shared_ptr<Channel> current = reference.lock(); current && !is_paused_) {
+          current->send(commit_request(request));
+        }
+      });
 }
 
 Message EmulatedNode::commit_request(const CommitRequest& request) {
@@ -255,7 +316,8 @@ Message EmulatedNode::commit_request(const CommitRequest& request) {
   const auto is_reachable = [&](Member member) {
     return shared_.nodes[member.node_id]->is_running();
   };
-  if (!group.membership.has_quorum(is_reachable)) {
+  if (!group.membership.has_quorum(is_reachable) ||
+      runtime_.loop.get_time() < group.stall_end_time) {
     return Rejection{header.group_id, header.member_id, header.request_id,
                      Rejection::Reason::kBusy};
   }

@@ -36,6 +36,8 @@ struct BenchOptions {
   bool pauses_second_node = false;
   bool has_second_failure = false;
   bool has_three_racks = false;             // In the control-plane scenario.
+  bool has_overloaded_hosts = false;        // Likewise.
+  std::optional<uint32_t> disks_per_host;   // Likewise.
   double reference_peak_iops = 0;           // Of another build, in the overload scenario.
   std::optional<std::string> program_path;  // See ClusterOptions.
   SettingOverrides node_settings;
