@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 #include <fmt/ostream.h>
+#include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -176,15 +177,31 @@ Result<HostSetup> write_control_host(const fs::path& directory, const ControlHos
       .map([&] { return setup; });
 }
 
+// Parsing a certificate takes many times as long as the configuration, which must name the same
+// daemon if it names one.
+bool is_daemon_named(const fs::path& host_directory, const std::string& stem,
+                     const std::string& name) {
+  try {
+    const toml::table config = toml::parse_file((host_directory / (stem + ".toml")).string());
+    if (config["name"].value_or(name) != name) {
+      return false;
+    }
+  } catch (const toml::parse_error& parse_error) {
+    spdlog::warn("cannot parse {}/{}.toml: {}", host_directory.string(), stem,
+                 parse_error.description());
+  }
+  const auto credential = tls::inspect_credential(host_directory / "tls" / stem);
+  return credential && credential->identity.name == name;
+}
+
 // Fails if any host has STEM.toml for the daemon `name`, or if `host` has it for another.
 Result<> check_unique(const fs::path& directory, const std::string& host, const std::string& stem,
                       const std::string& name) {
   std::error_code error;
   for (const auto& entry : fs::directory_iterator(directory / "hosts", error)) {
-    const auto existing = tls::inspect_credential(entry.path() / "tls" / stem);
     const fs::path config_path = entry.path() / (stem + ".toml");
     if (fs::exists(config_path, error) &&
-        (entry.path().filename() == host || (existing && existing->identity.name == name))) {
+        (entry.path().filename() == host || is_daemon_named(entry.path(), stem, name))) {
       return make_error(ErrorCode::kAlreadyExists, "{} exists: edit it, or delete it to join again",
                         config_path.string());
     }
@@ -196,13 +213,24 @@ bool is_node_config(const fs::path& path) {
   return path.extension() == ".toml" && path.filename().string().starts_with("node-");
 }
 
+std::vector<fs::path> list_node_configs(const fs::path& host_directory) {
+  std::error_code error;
+  std::vector<fs::path> paths;
+  std::ranges::copy_if(fs::directory_iterator(host_directory, error), std::back_inserter(paths),
+                       is_node_config);
+  return paths;
+}
+
 // One machine under two host labels could hold two copies of a group, and two nodes of one host
 // cannot share a device or a port. The outage of a rack takes all nodes of its hosts.
 Result<> check_other_nodes(const fs::path& directory, const NodeDescription& node) {
   std::error_code error;
-  for (const auto& entry : fs::recursive_directory_iterator(directory / "hosts", error)) {
-    const fs::path& path = entry.path();
-    if (!is_node_config(path) || path.stem() == "node-" + node.name) {
+  std::vector<fs::path> paths;
+  for (const auto& entry : fs::directory_iterator(directory / "hosts", error)) {
+    std::ranges::move(list_node_configs(entry.path()), std::back_inserter(paths));
+  }
+  for (const fs::path& path : paths) {
+    if (path.stem() == "node-" + node.name) {
       continue;
     }
     try {
@@ -292,10 +320,7 @@ Result<HostSetup> add_node(const fs::path& directory, const NodeDescription& nod
 
 // Edits the text, because a TOML round trip would drop the operator's comments.
 Result<> update_host_node_count(const fs::path& host_directory) {
-  std::error_code error;
-  std::vector<fs::path> paths;
-  std::ranges::copy_if(fs::directory_iterator(host_directory, error), std::back_inserter(paths),
-                       is_node_config);
+  const std::vector<fs::path> paths = list_node_configs(host_directory);
   Result<> result;
   for (const fs::path& path : paths) {
     result =
