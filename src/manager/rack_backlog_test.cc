@@ -70,6 +70,27 @@ TEST_F(RackBacklogTest, GroupsGetTheirThirdVoterWhileOthersStillWait) {
   EXPECT_LT(durations.back() / 1ms, 10'000);
 }
 
+class RequestDuringRackBacklogTest : public RackBacklogTest,
+                                     public testing::WithParamInterface<const char*> {};
+
+TEST_P(RequestDuringRackBacklogTest, RequestDoesNotWaitForAllRepairs) {
+  create_volumes(2000);
+  etcd_.get_options().latency = {300ms, 300ms};
+  groups_.is_rebuild_paused = true;
+  const std::map<GroupId, MemberId> absent_ids = stop_rack();
+  world_.run_for(1s);
+  EXPECT_EQ(get_failure(GetParam()), "");
+  const size_t waiting_count = std::ranges::count_if(absent_ids, [&](const auto& entry) {
+    return contains_member(groups_.states.at(entry.first).head.membership.voters, entry.second);
+  });
+  EXPECT_GT(waiting_count, absent_ids.size() / 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Requests, RequestDuringRackBacklogTest,
+    testing::Values("create_snapshots { names { volume: 'v1999' snapshot: 's' } }",
+                    "create_volumes { names: 'new' size_bytes: 1073741824 }"));
+
 TEST_F(RackBacklogTest, GroupThatDoesNotAnswerTheManagersCommandIsUnavailable) {
   create_volumes(4);
   groups_.is_commit_paused = true;

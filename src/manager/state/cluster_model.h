@@ -254,7 +254,7 @@ struct GroupEntry {
   VolumeState* volume = nullptr;
   uint32_t index = 0;               // In the volume.
   uint32_t snapshot_count = 0;      // Of the volume's snapshots that include this group.
-  std::array<bool, 3> is_queued{};  // By Urgency.
+  std::array<bool, 4> is_queued{};  // By Urgency.
   bool is_settled = false;
   bool has_passed_upgrade_check = false;
   bool is_inherited = false;                      // A former leader has placed it.

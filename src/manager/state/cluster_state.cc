@@ -18,6 +18,18 @@ namespace steadydisk {
 namespace {
 
 constexpr size_t kPrefetchCount = 32;
+// take_dirty_group() uses these in turn. Requests get a quarter of the visits beside repairs, and
+// half of them beside routine work.
+constexpr std::array<std::array<Urgency, 4>, 4> kQueueOrders{
+    {{kContinuation, kUrgent, kRoutine, kRequested},
+     {kContinuation, kUrgent, kRequested, kRoutine},
+     {kContinuation, kUrgent, kRoutine, kRequested},
+     {kRequested, kContinuation, kUrgent, kRoutine}}};
+
+bool is_awaited_by_request(const GroupEntry& group) {
+  const proto::VolumeRecord& volume = group.volume->record;
+  return volume.is_snapshot_update_pending() || volume.is_fence_pending() || !group.is_ready();
+}
 
 void append_planned_groups(VolumeState& volume) {
   for (uint32_t index = volume.groups.size();
@@ -681,7 +693,13 @@ void ClusterState::save_stripe(const VolumeState& volume, uint32_t stripe_index)
 
 // A queued group is always unsettled.
 void ClusterState::mark_group_dirty(GroupEntry& group, Urgency urgency) {
-  if (std::ranges::count(std::span(group.is_queued).first(urgency + 1), true) > 0) {
+  if (urgency == kRoutine && is_awaited_by_request(group)) {
+    urgency = kRequested;
+  }
+  // A request does not wait for the group's position among the repairs.
+  if (urgency == kRequested
+          ? group.is_queued[kRequested]
+          : std::ranges::count(std::span(group.is_queued).first(urgency + 1), true) > 0) {
     return;
   }
   group.is_queued[urgency] = true;
@@ -736,19 +754,21 @@ void ClusterState::clear_reports(NodeState& node) {
 }
 
 GroupEntry* ClusterState::take_dirty_group() {
-  for (const Urgency urgency : {kContinuation, kUrgent, kRoutine}) {
+  for (const Urgency urgency : kQueueOrders[taken_group_count_ % kQueueOrders.size()]) {
+    size_t& prefetched_count = prefetched_counts_[urgency];
     for (std::deque<GroupId>& queue = dirty_group_ids_[urgency]; !queue.empty();) {
-      if (prefetched_count_ == 0) {
+      if (prefetched_count == 0) {
         std::array<GroupId, kPrefetchCount> ids{};
-        prefetched_count_ = std::min(queue.size(), ids.size());
-        std::copy_n(queue.begin(), prefetched_count_, ids.begin());
-        prefetch_groups(std::span(ids).first(prefetched_count_));
+        prefetched_count = std::min(queue.size(), ids.size());
+        std::copy_n(queue.begin(), prefetched_count, ids.begin());
+        prefetch_groups(std::span(ids).first(prefetched_count));
       }
-      --prefetched_count_;
+      --prefetched_count;
       GroupEntry* group = find_group(queue.front());
       queue.pop_front();
       if (group != nullptr) {
         group->is_queued[urgency] = false;
+        ++taken_group_count_;
         return group;
       }
     }

@@ -18,7 +18,9 @@
 namespace steadydisk {
 
 // kContinuation is for a change of voters that has begun, and so precedes those that have not.
-enum Urgency : uint8_t { kContinuation, kUrgent, kRoutine };
+// kRequested replaces kRoutine for a group that a creation, a fence or a snapshot waits for. Those
+// get a share of the reconciler however many repairs wait.
+enum Urgency : uint8_t { kContinuation, kUrgent, kRoutine, kRequested };
 
 // The catalog in memory, with its indexes and dirty sets. A change applies here at once and
 // becomes durable later, so whatever is derived from it leaves the process only through
@@ -220,8 +222,9 @@ class ClusterState {
   std::map<std::string, VolumeState*> volumes_by_name_;
   std::map<std::string, std::vector<VolumeState*>> consistency_groups_;
   absl::flat_hash_map<GroupId, GroupEntry*> groups_;
-  std::array<std::deque<GroupId>, 3> dirty_group_ids_;  // By Urgency.
-  size_t prefetched_count_ = 0;  // Of the groups that take_dirty_group() returns next.
+  std::array<std::deque<GroupId>, 4> dirty_group_ids_;  // By Urgency.
+  std::array<size_t, 4> prefetched_counts_{};           // Of the first groups of each queue.
+  size_t taken_group_count_ = 0;
   absl::btree_set<GroupId> unsettled_group_ids_;
   std::deque<proto::DeletionRecord> deletions_;  // Ascending by sequence.
 };

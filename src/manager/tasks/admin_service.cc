@@ -57,6 +57,10 @@ constexpr Duration kMaxStartInterval = 100ms;
 // A deletion of snapshots is this much slower while another request has tasks to start.
 constexpr int kDeletionSlowdown = 8;
 constexpr Duration kMaxStartBurst = 50ms;
+// Repairs can keep the catalog's backlog at its limit for a long time. This many tasks start
+// nevertheless each time that backlog is stored, which is about a quarter of the changes.
+constexpr size_t kMaxBackloggedStarts = 32;
+constexpr Duration kProgressSampleInterval = 250ms;
 // Polling slows down while nothing ends.
 constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kPollIntervalPerTask = 10us;  // Keeps polling a small share of the CPU.
@@ -369,9 +373,8 @@ void AdminService::poll_operations() {
 
 void AdminService::advance_operation(Operation& operation, int slowdown) {
   const Instant now = context_.get_time();
-  operation.running.remove_if([&](const RunningTask& running) {
-    return advance_task(operation, *running.task,
-                        now - running.start_time >= context_.options.request_timeout);
+  operation.running.remove_if([&](RunningTask& running) {
+    return advance_task(operation, *running.task, is_task_expired(operation, running));
   });
   // A node reports a background rate only while it has foreground load.
   const bool has_foreground_load =
@@ -386,7 +389,7 @@ void AdminService::advance_operation(Operation& operation, int slowdown) {
          next_start_time <= now &&
          operation.running.size() <
              std::max(kMinTaskWindow, kWindowTasksPerNode * context_.state.get_nodes().size()) &&
-         context_.state.get_writer().get_backlog() < CatalogWriter::kMaxRoutineBacklog) {
+         acquire_catalog_share()) {
     const size_t task_index = operation.started_count++;
     const AdminTask* task = operation.tasks[task_index].get();
     if (task == nullptr) {
@@ -402,6 +405,35 @@ void AdminService::advance_operation(Operation& operation, int slowdown) {
     }
     start_task(operation, task_index);
   }
+}
+
+bool AdminService::is_task_expired(const Operation& operation, RunningTask& running) const {
+  const Instant now = context_.get_time();
+  if (now - running.sample_time >= kProgressSampleInterval) {
+    running.sample_time = now;
+    const size_t count = running.task->count_awaited_groups();
+    if (count < std::exchange(running.awaited_group_count, count)) {
+      running.progress_time = now;
+    }
+  }
+  return now - std::max(running.progress_time, operation.progress_time) >=
+         context_.options.request_timeout;
+}
+
+bool AdminService::acquire_catalog_share() {
+  CatalogWriter& writer = context_.state.get_writer();
+  if (writer.get_backlog() < CatalogWriter::kMaxRoutineBacklog) {
+    return true;
+  }
+  // The reconciler stops at one more transaction, and the shared tasks may need another.
+  if (writer.get_backlog() > CatalogWriter::kMaxRoutineBacklog + 2 ||
+      backlogged_start_count_ == kMaxBackloggedStarts) {
+    return false;
+  }
+  if (backlogged_start_count_++ == 0) {
+    writer.run_when_durable([this] { backlogged_start_count_ = 0; });
+  }
+  return true;
 }
 
 Duration AdminService::get_start_interval(const AdminTask& task, size_t task_count,
@@ -426,7 +458,7 @@ Duration AdminService::get_start_interval(const AdminTask& task, size_t task_cou
 void AdminService::start_task(Operation& operation, size_t task_index) {
   std::unique_ptr<AdminTask> task = std::move(operation.tasks[task_index]);
   if (task && !advance_task(operation, *task, /*is_expired=*/false)) {
-    operation.running.push_back({std::move(task), context_.get_time()});
+    operation.running.push_back({std::move(task), context_.get_time(), context_.get_time()});
   }
 }
 
@@ -445,6 +477,7 @@ bool AdminService::advance_task(Operation& operation, AdminTask& task, bool is_e
   }
   last_progress_time_ = context_.get_time();
   if (*outcome) {
+    operation.progress_time = is_expired ? operation.progress_time : context_.get_time();
     task.fill_reply(operation.reply);
   } else {
     operation.failed_subjects.push_back(task.get_subject());

@@ -16,7 +16,8 @@
 namespace steadydisk {
 
 // Answers administrative requests. It runs a bounded window of each request's tasks, and starts
-// none while the catalog has a backlog, so a repair never waits behind a large request.
+// only a few while the catalog has a backlog, so that repairs and requests both advance. A task
+// expires when neither it nor its request has made progress for request_timeout.
 class AdminService {
  public:
   AdminService(const AdminContext& context, const FailureDetector& detector);
@@ -41,7 +42,9 @@ class AdminService {
  private:
   struct RunningTask {
     std::unique_ptr<AdminTask> task;
-    Instant start_time;
+    Instant progress_time;
+    Instant sample_time;             // Of `awaited_group_count`.
+    size_t awaited_group_count = 0;  // See AdminTask.
   };
   struct Operation {
     ConnectionId connection_id = 0;
@@ -55,6 +58,7 @@ class AdminService {
     size_t started_count = 0;  // start_deletions() can also have started later tasks.
     Instant next_start_time = Instant::min();
     std::list<RunningTask> running;
+    Instant progress_time = Instant::min();  // When a task last succeeded before its expiry.
     std::vector<std::string> failed_subjects;
     std::optional<Error> first_error;
     Callback<proto::AdminReply> on_reply;  // Receives the reply instead of the connection.
@@ -67,6 +71,9 @@ class AdminService {
   void poll_operations();
   // `slowdown` divides the rate at which it starts tasks.
   void advance_operation(Operation& operation, int slowdown);
+  bool is_task_expired(const Operation& operation, RunningTask& running) const;
+  // Returns false if the catalog's backlog leaves no capacity for another task.
+  bool acquire_catalog_share();
   // How long after `task` its operation may start the next one.
   Duration get_start_interval(const AdminTask& task, size_t task_count,
                               bool has_foreground_load) const;
@@ -91,6 +98,7 @@ class AdminService {
   // Tasks wait for it: the reports may show that the catalog is old, and its next epochs used.
   bool have_nodes_reported_ = false;
   Instant last_progress_time_;
+  size_t backlogged_start_count_ = 0;  // Of the tasks that a backlog delays, until it is durable.
   // All listings share one rate, so their number does not lengthen a poll.
   Instant next_listing_time_ = Instant::min();
   Timer timer_;

@@ -78,12 +78,22 @@ class AdminTask {
   // The volumes that gain or lose a snapshot, which each of their groups has to commit.
   virtual std::vector<VolumeId> list_snapshot_volumes() const { return {}; }
 
+  // The groups whose commit it waits for. A decrease is progress, and restarts its timeout.
+  virtual size_t count_awaited_groups() const { return 0; }
+
   // The names to report if the task fails.
   const std::string& get_subject() const { return subject_; }
 
  protected:
   Outcome finish_after(const GatewayWait& wait, bool is_expired) const {
     return is_expired || wait.is_done(context_.get_time()) ? Outcome(Result<>{}) : std::nullopt;
+  }
+  // The volume's groups that have yet to commit `number`. Zero if the volume does not exist.
+  size_t count_uncommitted_groups(VolumeId id, GroupEntry::CommitKind kind, uint64_t number) const {
+    const VolumeState* volume = state_.find_volume(id);
+    return volume == nullptr ? 0 : std::ranges::count_if(volume->groups, [&](const auto& group) {
+      return group.commits[kind].committed < number;
+    });
   }
   Outcome fail_as_deleted() const {
     return make_error(ErrorCode::kNotFound, "'{}' was deleted by another request", subject_);

@@ -62,6 +62,10 @@ class ResizeTask final : public AdminTask {
         make_volume_info(state_, *state_.find_volume(volume_id_), /*with_groups=*/false);
   }
 
+  size_t count_awaited_groups() const override {
+    return count_uncommitted_groups(volume_id_, GroupEntry::kBarrier, 1);
+  }
+
  private:
   Outcome start_resize(VolumeState& volume, bool is_expired) {
     if (Result<> allowed = check_resize(volume, size_bytes_); !allowed) {

@@ -181,6 +181,15 @@ class CreateSnapshotsTask final : public AdminTask {
     return ids;
   }
 
+  size_t count_awaited_groups() const override {
+    size_t count = 0;
+    for (size_t index = 0; index < revisions_.size(); ++index) {
+      count += count_uncommitted_groups(targets_[index].volume_id, GroupEntry::kSnapshots,
+                                        revisions_[index]);
+    }
+    return count;
+  }
+
  private:
   VolumeState& get_volume(const SnapshotTarget& target) const {
     return *state_.find_volume(target.volume_id);

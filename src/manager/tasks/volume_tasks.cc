@@ -249,6 +249,10 @@ class CreateVolumeTask final : public AdminTask {
     }
   }
 
+  size_t count_awaited_groups() const override {
+    return count_uncommitted_groups(record_.id(), GroupEntry::kBarrier, 1);
+  }
+
  private:
   // A gateway reads through one origin at most, so the clone of a clone waits for the copy.
   Outcome wait_for_origin(bool is_expired) const {
