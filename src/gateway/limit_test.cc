@@ -93,7 +93,7 @@ TEST_P(LimitedLogTest, LogAndSmallReadsDoNotWaitForBulkRequests) {
     world.run_for(10ms);
   }
   const double allowed_bytes = (process.get_time() - start_time) / 1.0s * kBytesPerSecond;
-  EXPECT_NEAR(bulk_bytes + offset, allowed_bytes, std::get<0>(GetParam()) + kBytesPerSecond / 5);
+  EXPECT_NEAR(bulk_bytes + offset, allowed_bytes, std::get<0>(GetParam()) + 0.2 * kBytesPerSecond);
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, LimitedLogTest,
