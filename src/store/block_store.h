@@ -4,6 +4,7 @@
 #include <limits>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,9 +13,23 @@
 #include "io/runtime.h"
 #include "sched/background_scheduler.h"
 #include "store/memory_budget.h"
+#include "store/paging/paged_map_options.h"
 #include "store/stored_replica.h"
 
 namespace steadydisk {
+
+// All zero in a store without map pages.
+struct PagingStatistics {
+  uint64_t page_count = 0;
+  uint64_t page_bytes = 0;
+  uint64_t cache_bytes = 0;
+  uint64_t buffered_version_count = 0;  // With data, and not in a page.
+  uint64_t load_count = 0;
+  uint64_t flush_count = 0;
+  uint64_t damaged_page_count = 0;  // Those whose last read has failed.
+  bool is_scanning = false;         // After a start, or the deletion of a snapshot.
+  bool has_background_work = false;
+};
 
 struct StoreStatistics {
   uint64_t capacity_bytes = 0;     // All data slots.
@@ -38,6 +53,7 @@ struct StoreStatistics {
   uint64_t history_bytes = 0;  // The part of metadata_bytes that get_max_history_bytes() bounds.
   bool is_device_unreadable = false;  // See probe_device().
   uint32_t write_stall_seconds = 0;   // Likewise.
+  PagingStatistics paging;
 };
 
 // True once less than 30% of the rest that find_revert_limit() leaves is free. No revert's budget
@@ -118,6 +134,12 @@ struct StoreOptions {
   bool format_if_blank = true;
   // A store whose maps exceed their share opens, so that space can be freed, and admits no write.
   MemoryOptions memory;
+  // From cluster version 6, converts the store to the paged block map. That bounds the maps'
+  // memory, and makes a start independent of their size. It is off, and no daemon may set it,
+  // because the members do not yet call pin_map() or repair a damaged page, and no conversion can
+  // be undone. Turn it on once the list in journal/paged-block-map.md is empty. Without it, a
+  // converted store is refused.
+  std::optional<PagedMapOptions> paged_map;
   // Called once recovery has read the store, and before it writes anything. Recovery fails with the
   // error passed to `on_done`, or with kAlreadyExists if the device has changed meanwhile. If it is
   // null, the caller must own the device.

@@ -26,7 +26,7 @@ class DeviceBlockStore final : public BlockStore {
   void delete_replica(MemberId member_id) override;
   void sync(Callback<> on_durable) override { core_->journal->sync(std::move(on_durable)); }
 
-  void scrub_metadata() override { core_->metadata_scrubber->start_scrub(); }
+  void scrub_metadata() override;
   void probe_device() override {
     core_->device.get_probe().run_tick();
     core_->device.get_lease().renew_lease();
@@ -50,6 +50,9 @@ class DeviceBlockStore final : public BlockStore {
  private:
   // Has the superblocks rewritten if their format_version is below the cluster version.
   void update_format_version();
+  // Starts the pager once the checkpoint log is split.
+  void update_pager();
+  PagingStatistics get_paging_statistics() const;
 
   std::unique_ptr<StoreCore> core_;
   std::shared_ptr<void> version_subscription_;

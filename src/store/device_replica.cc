@@ -1,11 +1,9 @@
 #include "store/device_replica.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/check.h"
 #include "store/slot_order.h"
-#include "store/versions/trim_analysis.h"
 
 namespace steadydisk {
 namespace {
@@ -13,25 +11,6 @@ namespace {
 constexpr size_t kCostBytesPerVisit = 10;
 constexpr size_t kMaxVersionsPerChange = 128;
 static_assert(kMaxVersionsPerChange >= kMaxTransferBlocks, "the merge of one write is atomic");
-
-Checksum get_zero_block_checksum() {
-  static const Checksum checksum = compute_checksum(std::array<std::byte, kBlockSize>{});
-  return checksum;
-}
-
-BlockData make_block_data(BlockNumber first_block, const DataArea::VersionList& versions,
-                          SlotData slot_data) {
-  BlockData result{.data = std::move(slot_data.data)};
-  for (uint32_t block = 0; block < versions.size(); ++block) {
-    const StoredVersion& version = versions[block];
-    result.checksums.push_back(version.has_data() ? version.checksum : get_zero_block_checksum());
-    if (slot_data.is_corrupt[block]) {
-      result.corrupt_versions.push_back(
-          {{first_block + block, 1}, version.index, false, version.checksum});
-    }
-  }
-  return result;
-}
 
 // Restores the scan's order of the blocks that were read in `read_order`, without the corrupt ones.
 VersionData make_version_data(const VersionScan& scan, const BlockOrder& read_order,
@@ -56,6 +35,23 @@ VersionData make_version_data(const VersionScan& scan, const BlockOrder& read_or
   }
   result.batch.data = gather_blocks(slot_data.data, intact_indexes);
   return result;
+}
+
+// Returns the step's cost.
+size_t read_scanned_versions(DataArea& data_area, VersionScan scan, Callback<VersionData> on_done) {
+  const size_t cost_bytes = scan.data_versions.size() * kBlockSize +
+                            scan.read_count * BackgroundScheduler::kOperationCostBytes +
+                            (scan.visited_count + 1) * kCostBytesPerVisit;
+  BlockOrder order = make_read_order(scan.data_versions);
+  DataArea::VersionList versions;
+  for (const uint32_t index : order) {
+    versions.push_back(scan.data_versions[index]);
+  }
+  data_area.read_slots(
+      std::move(versions), IoClass::kBackground,
+      [scan = std::move(scan), order = std::move(order), on_done = std::move(on_done)](
+          const SlotData& data) mutable { on_done(make_version_data(scan, order, data)); });
+  return cost_bytes;
 }
 
 }  // namespace
@@ -121,6 +117,10 @@ LogEntry DeviceReplica::apply_next_entry() {
         get_metadata().unrepaired_blocks.contains_all({{blocks.first, blocks.get_end()}}),
         "member_id={} index={}", get_member_id(), entry.position.index);
   }
+  if (const Mutation* trim = entry.get_mutation();
+      trim != nullptr && trim->kind == Mutation::Kind::kTrim) {
+    record_trim(trim->blocks);
+  }
   // After a restart, a member without peers cannot learn of a commit, and so serves only the
   // snapshots that it has durably applied.
   core_.commit_change(change::ApplyEntry{get_member_id()},
@@ -182,29 +182,15 @@ void DeviceReplica::drop_term(LogIndex start_index) {
   core_.state.drop_term(get_member_id(), start_index);
 }
 
-bool DeviceReplica::can_trim_free_space(BlockRange blocks) const {
-  return steadydisk::can_trim_free_space(state_.get_versions(), blocks);
-}
-
-bool DeviceReplica::is_trim_retaining(BlockRange blocks) const {
-  return steadydisk::is_trim_retaining(state_.get_versions(), blocks, get_applied_state());
-}
-
-BlockRange DeviceReplica::widen_trim(BlockRange blocks, Interval extent_numbers) const {
-  return steadydisk::widen_trim(state_.get_versions(), blocks, extent_numbers, get_applied_state());
-}
-
 BlockChanges DeviceReplica::list_changes(const ChangeQuery& query) const {
   const bool is_clone = get_applied_state().head.base_state != BaseState::kNone;
-  return scan_changes(state_.get_versions(), query,
-                      is_clone ? get_metadata().base_cursor.block : kBlocksPerGroup);
+  return map_.list_changes(query, is_clone ? get_metadata().base_cursor.block : kBlocksPerGroup);
 }
 
 LogIndex DeviceReplica::get_oldest_version_index(BlockRange blocks, LogIndex as_of_index) const {
   LogIndex oldest_index = kMaxLogIndex;
   for (BlockNumber block = blocks.first; block < blocks.get_end() && oldest_index > 0; ++block) {
-    oldest_index =
-        std::min(oldest_index, state_.get_versions().resolve_block(block, as_of_index).index);
+    oldest_index = std::min(oldest_index, map_.resolve_block(block, as_of_index).index);
   }
   return oldest_index;
 }
@@ -213,8 +199,7 @@ IntervalSet DeviceReplica::list_allocated_blocks(BlockRange blocks, LogIndex as_
   IntervalSet allocated;
   for (BlockNumber block = blocks.first; block < blocks.get_end(); ++block) {
     const BlockNumber first = block;
-    while (block < blocks.get_end() &&
-           state_.get_versions().resolve_block(block, as_of_index).has_data()) {
+    while (block < blocks.get_end() && map_.resolve_block(block, as_of_index).has_data()) {
       ++block;
     }
     if (block > first) {
@@ -224,58 +209,67 @@ IntervalSet DeviceReplica::list_allocated_blocks(BlockRange blocks, LogIndex as_
   return allocated;
 }
 
-void DeviceReplica::start_read(BlockRange blocks, LogIndex as_of_index, IoClass io_class,
-                               Callback<BlockData> on_done) {
-  STEADYDISK_CHECK(blocks.count <= kMaxTransferBlocks, "block_count={}", blocks.count);
-  DataArea::VersionList versions;
-  for (BlockNumber block = blocks.first; block < blocks.get_end(); ++block) {
-    versions.push_back(state_.get_versions().resolve_block(block, as_of_index));
-  }
-  if (std::ranges::none_of(versions, &StoredVersion::has_data)) {
-    core_.device.defer_callback(
-        lifetime_.bind([on_done = std::move(on_done)]() mutable { on_done(BlockData{}); }));
-    return;
-  }
-  core_.data_area->read_slots(
-      versions, io_class,
-      lifetime_.bind([blocks, versions, on_done = std::move(on_done)](SlotData data) mutable {
-        on_done(make_block_data(blocks.first, versions, std::move(data)));
-      }));
-}
-
 size_t DeviceReplica::read_scan_step(const VersionQuery& query, std::optional<LogIndex> as_of_index,
                                      Callback<VersionData> on_done) {
   const size_t step_bytes = core_.scheduler.get_step_bytes();
   const ScanLimits limits{.data_block_count = std::min<size_t>(
                               {query.max_data_blocks, kMaxTransferBlocks, step_bytes / kBlockSize}),
                           .read_count = core_.scheduler.get_step_read_count()};
-  VersionScan scan =
-      state_.get_versions().scan_versions(query, limits, get_applied_state(), as_of_index);
-  const size_t cost_bytes = scan.data_versions.size() * kBlockSize +
-                            scan.read_count * BackgroundScheduler::kOperationCostBytes +
-                            (scan.visited_count + 1) * kCostBytesPerVisit;
-  BlockOrder order = make_read_order(scan.data_versions);
-  DataArea::VersionList versions;
-  for (const uint32_t index : order) {
-    versions.push_back(scan.data_versions[index]);
-  }
-  core_.data_area->read_slots(
-      std::move(versions), IoClass::kBackground,
-      lifetime_.bind([scan = std::move(scan), order = std::move(order),
-                      on_done = std::move(on_done)](const SlotData& data) mutable {
-        on_done(make_version_data(scan, order, data));
-      }));
-  return cost_bytes;
+  return map_.run_scan_step(
+      query,
+      [&core = core_, limits, as_of_index, on_done = lifetime_.bind(std::move(on_done))](
+          const VersionMap* map, const VersionQuery& prefix,
+          const GroupState& state) mutable -> size_t {
+        if (map == nullptr) {
+          core.device.defer_callback(
+              [start = prefix.start, on_done = std::move(on_done)]() mutable {
+                on_done(VersionData{.batch = {.next = start}, .is_map_damaged = true});
+              });
+          return 0;
+        }
+        return read_scanned_versions(*core.data_area,
+                                     map->scan_versions(prefix, limits, state, as_of_index),
+                                     std::move(on_done));
+      });
 }
 
 void DeviceReplica::merge_versions(VersionBatch batch, bool is_repair, Callback<Result<>> on_done) {
+  if (!core_.paged_map_options) {
+    write_merge(batch, is_repair, std::move(on_done));
+    return;
+  }
+  // Only the buffer can tell that a version has arrived twice, so no flush may come between.
+  IntervalSet extent_numbers;
+  LogIndex min_index = kMaxLogIndex;
+  for (const BlockVersion& version : batch.versions) {
+    if (!version.is_tombstone) {
+      extent_numbers.insert(get_extent_numbers(version.blocks));
+      min_index = std::min(min_index, version.index);
+    }
+  }
+  const auto pin = merge_pins_.emplace(merge_pins_.end());
+  auto finish_merge = [this, pin, on_done = std::move(on_done)](Result<> result) mutable {
+    merge_pins_.erase(pin);
+    on_done(std::move(result));
+  };
+  *pin = map_.pin_extents(extent_numbers, min_index, IoClass::kBackground,
+                          [this, batch = std::move(batch), is_repair,
+                           finish_merge = std::move(finish_merge)](Result<> result) mutable {
+                            if (result || is_repair) {
+                              write_merge(batch, is_repair, std::move(finish_merge));
+                            } else {
+                              finish_merge(std::move(result));
+                            }
+                          });
+}
+
+void DeviceReplica::write_merge(const VersionBatch& batch, bool is_repair,
+                                Callback<Result<>> on_done) {
   const auto is_written = [&](const BlockVersion& version) {
     return !version.is_tombstone && is_data_needed(version, is_repair);
   };
   const auto is_held = [&](const BlockVersion& version) {
-    const ExtentVersions* extent = state_.get_versions().find_extent(version.blocks.first);
-    return !version.is_tombstone && extent != nullptr &&
-           extent->contains_version(version.blocks.first % kBlocksPerExtent, version.index);
+    return !version.is_tombstone && map_.contains_version(version.blocks.first, version.index);
   };
   const size_t slot_count = std::ranges::count_if(batch.versions, is_written);
   if (Result<> result = check_merge(batch, is_repair).and_then([&] {
@@ -360,15 +354,23 @@ Result<> DeviceReplica::check_merge(const VersionBatch& batch, bool is_repair) c
 }
 
 bool DeviceReplica::is_data_needed(const BlockVersion& version, bool is_repair) const {
-  const ExtentVersions* extent = state_.get_versions().find_extent(version.blocks.first);
-  const uint32_t offset = version.blocks.first % kBlocksPerExtent;
-  return extent == nullptr ||
-         (extent->is_version_needed(offset, version.index, get_applied_state()) &&
-          (is_repair || !extent->contains_version(offset, version.index)));
+  return map_.is_version_needed(version.blocks.first, version.index) &&
+         (is_repair || !map_.contains_version(version.blocks.first, version.index));
+}
+
+void DeviceReplica::record_trim(BlockRange blocks) {
+  if (core_.pager) {
+    core_.pager->record_trim(get_member_id(), blocks);
+  }
 }
 
 void DeviceReplica::commit_merge(const std::vector<change::MergedVersion>& versions,
                                  bool is_repair) {
+  for (const change::MergedVersion& merged : versions) {
+    if (!merged.version.has_data()) {
+      record_trim(merged.blocks);
+    }
+  }
   for (std::span rest(versions); !rest.empty();) {
     const auto part = rest.first(std::min(rest.size(), kMaxVersionsPerChange));
     core_.commit_change(change::MergeVersions{get_member_id(),

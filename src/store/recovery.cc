@@ -69,6 +69,14 @@ class Recovery {
                                     core_->versions.get_supported_version()));
       return;
     }
+    if (superblock.log_split_position && !options_.paged_map) {
+      check_result<void>(make_error(ErrorCode::kUnsupportedVersion,
+                                    "the store has a paged block map, which this program does not "
+                                    "support (store_id={})",
+                                    superblock.store_id));
+      return;
+    }
+    core_->paged_map_options = options_.paged_map;
     core_->versions.raise_cluster_version(superblock.format_version);
     superblock_ = superblock;
     const Geometry& geometry = core_->geometry.emplace(superblock.block_count);
@@ -77,8 +85,8 @@ class Recovery {
       return;
     }
     core_->memory_budget = *memory_budget;
-    core_->data_area.emplace(core_->device, geometry.first_slot, geometry.slot_count);
-    core_->checkpoint_space.emplace(core_->device, *core_->data_area, geometry);
+    create_data_area();
+    core_->checkpoint_space.emplace(core_->device, *core_->data_area, superblock);
     journal_loader_.emplace(core_->device, core_->geometry->journal, [this](Buffer journal) {
       if (options_.confirm_ownership) {
         foreign_write_check_.record_superblock(superblock_);
@@ -101,6 +109,23 @@ class Recovery {
     });
   }
 
+  // Faulting in the allocator of a large device is a large part of a paged store's start.
+  void create_data_area() {
+    const Geometry& geometry = *core_->geometry;
+    const bool is_concurrent = superblock_.log_split_position.has_value();
+    core_->data_area.emplace(core_->device, geometry.first_slot,
+                             is_concurrent ? 0 : geometry.slot_count);
+    if (is_concurrent) {
+      ++pending_load_count_;
+      allocator_tasks_ = core_->loop.start_tasks(
+          1,
+          [&allocator = core_->data_area->get_allocator(), &geometry](size_t /*index*/) {
+            allocator = SlotAllocator(geometry.first_slot, geometry.slot_count);
+          },
+          core_->device.bind_callback([this] { finish_load(); }));
+    }
+  }
+
   void replay_checkpoint_log() {
     // A failed replay may have reported the slots of a stale page.
     torn_write_detector_.emplace(*journal_reader_);
@@ -114,6 +139,9 @@ class Recovery {
           }
           core_->checkpointer.emplace(core_->device, core_->scheduler, *core_->checkpoint_space,
                                       core_->state, superblock_, std::move(*replay_starts));
+          if (options_.paged_map) {
+            core_->checkpointer->request_log_split();
+          }
           record_spare_positions();
           replay_journal();
         });
@@ -192,7 +220,13 @@ class Recovery {
     for (const Slot block : core_->checkpoint_space->list_blocks()) {
       inline_replay_.discard_block(block);
     }
-    confirm_ownership();
+    finish_load();
+  }
+
+  void finish_load() {
+    if (--pending_load_count_ == 0) {
+      confirm_ownership();
+    }
   }
 
   // The earlier steps only read. A file lock does not cover a second path to the same device.
@@ -423,21 +457,88 @@ class Recovery {
     }
     SlotAllocator& allocator = core_->data_area->get_allocator();
     invalid_slot_ = allocator.claim_slots_concurrently(truncated_slots_).value_or(kNoSlot);
-    const auto claim_replica_slots = [this, replicas, &allocator](size_t index) {
-      replicas[index]->visit_slots([&](std::span<const Slot> slots) {
-        if (const std::optional<Slot> slot = allocator.claim_slots_concurrently(slots)) {
+    if (!check_result(check_page_directory())) {
+      return;
+    }
+    std::vector<const PagedMap*> maps;
+    for (const auto& [map_id, map] : core_->state.get_pages().get_maps()) {
+      maps.push_back(&map);
+    }
+    if (superblock_.log_split_position) {
+      core_->page_area.emplace(core_->device, superblock_);
+    }
+    const SlotBitmap& paged_slots = core_->state.get_pages().get_slots();
+    const auto claim_part = [this, replicas, maps, &paged_slots, &allocator](size_t index) {
+      const auto record_conflict = [this](std::optional<Slot> slot) {
+        if (slot) {
           invalid_slot_ = *slot;
         }
-      });
+      };
+      if (index < replicas.size()) {
+        replicas[index]->visit_slots([&](std::span<const Slot> slots) {
+          record_conflict(allocator.claim_slots_concurrently(slots));
+        });
+      } else if (index -= replicas.size(); index >= maps.size()) {
+        index -= maps.size();
+        record_conflict(allocator.claim_bitmap_concurrently(index * SlotBitmap::kSlotsPerChunk,
+                                                            paged_slots.get_chunk_words(index)));
+      } else if (!core_->page_area->claim_blocks_concurrently(*maps[index])) {
+        has_invalid_page_ = true;
+      }
     };
     claim_tasks_ =
-        core_->loop.start_tasks(replicas.size(), claim_replica_slots, [this, &allocator] {
-          invalid_slot_ = core_->checkpoint_space->claim_blocks().value_or(invalid_slot_);
-          allocator.finish_concurrent_claims();
-          if (check_slot(invalid_slot_ == kNoSlot, invalid_slot_)) {
-            core_->checkpointer->set_checkpoint_handler([this] { write_checkpoints(); });
-            write_checkpoints();
-          }
+        core_->loop.start_tasks(replicas.size() + maps.size() + paged_slots.get_chunk_end(),
+                                claim_part, [this] { finish_claims(); });
+  }
+
+  Result<> check_page_directory() const {
+    const PageDirectory& pages = core_->state.get_pages();
+    const auto has_no_replica = [&](const auto& entry) {
+      const PagedMapLabel& label = entry.second.get_label();
+      return !label.is_deleted && !core_->state.get_replicas().contains(label.member_id);
+    };
+    if (pages.get_slots().get_slot_count() < pages.get_usage().slot_count ||
+        pages.get_slots().contains(kNoSlot) ||
+        std::ranges::any_of(pages.get_maps(), has_no_replica) ||
+        (pages.get_image_bytes() > 0 && !superblock_.log_split_position)) {
+      return make_error(
+          ErrorCode::kCorruption,
+          "the directory of the map pages is inconsistent: page_count={} slot_count={} "
+          "bitmap_slot_count={}",
+          pages.get_usage().page_count, pages.get_usage().slot_count,
+          pages.get_slots().get_slot_count());
+    }
+    return {};
+  }
+
+  void finish_claims() {
+    if (has_invalid_page_) {
+      check_result<void>(make_error(ErrorCode::kCorruption,
+                                    "a block of a map page is out of range or has two owners"));
+      return;
+    }
+    invalid_slot_ = core_->checkpoint_space->claim_blocks().value_or(invalid_slot_);
+    if (check_slot(invalid_slot_ == kNoSlot, invalid_slot_)) {
+      index_free_slots();
+    }
+  }
+
+  void index_free_slots() {
+    SlotAllocator& allocator = core_->data_area->get_allocator();
+    core_->checkpointer->set_checkpoint_handler([this] { write_checkpoints(); });
+    if (!core_->page_area) {
+      allocator.finish_concurrent_claims();
+      write_checkpoints();
+      return;
+    }
+    const auto index_part = [this, &allocator](size_t index) {
+      index > 0 ? allocator.index_part_concurrently(index - 1)
+                : core_->page_area->finish_concurrent_claims();
+    };
+    index_tasks_ =
+        core_->loop.start_tasks(1 + allocator.get_part_count(), index_part, [this, &allocator] {
+          allocator.finish_concurrent_indexing();
+          write_checkpoints();
         });
   }
 
@@ -531,7 +632,11 @@ class Recovery {
   // Of the torn entries. A repeated recovery reads them again, so the log may not overflow there.
   std::vector<Slot> truncated_slots_;
   std::atomic<Slot> invalid_slot_ = kNoSlot;
+  std::atomic<bool> has_invalid_page_ = false;
+  size_t pending_load_count_ = 1;  // The replay, and perhaps the allocator.
+  std::shared_ptr<void> allocator_tasks_;
   std::shared_ptr<void> claim_tasks_;
+  std::shared_ptr<void> index_tasks_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "store/store_core.h"
 
 #include "base/check.h"
+#include "store/versions/extent_record.h"
 
 namespace steadydisk {
 namespace {
@@ -25,6 +26,51 @@ bool has_unneeded_version(const ReplicaState& replica) {
   return false;
 }
 
+// Appends the slots of the bitmap. Only the loaded pages are compared with it.
+Result<> check_pages(const StoreCore& core, std::vector<Slot>& slots) {
+  if (!core.pager) {
+    return {};
+  }
+  const PageDirectory& directory = core.state.get_pages();
+  SlotBitmap unclaimed_slots;
+  for (size_t number = 0; number < directory.get_slots().get_chunk_end(); ++number) {
+    const std::vector<Slot> chunk_slots = directory.get_slots().list_chunk_slots(number, {});
+    unclaimed_slots.insert_slots(chunk_slots);
+    slots.insert(slots.end(), chunk_slots.begin(), chunk_slots.end());
+  }
+  uint64_t unloaded_slot_count = 0;
+  uint64_t block_count = core.page_area->get_free_block_count();
+  for (const auto& [map_id, map] : directory.get_maps()) {
+    for (uint32_t number = map.find_next_number(0); number < kExtentsPerGroup;
+         number = map.find_next_number(number + 1)) {
+      const MapPage& page = *map.find_page(number);
+      block_count += count_page_blocks(page.descriptor.size_bytes);
+      if (page.cached == nullptr || page.cached->get_versions() == nullptr) {
+        unloaded_slot_count += page.descriptor.slot_count;
+        continue;
+      }
+      const uint64_t old_count = unclaimed_slots.get_slot_count();
+      unclaimed_slots.erase_slots(list_extent_slots(*page.cached->get_versions()));
+      if (old_count - unclaimed_slots.get_slot_count() != page.descriptor.slot_count) {
+        return make_error(ErrorCode::kCorruption,
+                          "the page of map_id={} extent_number={} does not own all its slots",
+                          map_id, number);
+      }
+    }
+  }
+  const uint64_t unclaimed_count = unclaimed_slots.get_slot_count();
+  const std::optional<uint64_t> replaced_count = core.pager->get_writer().count_replaced_blocks();
+  if (unclaimed_count < unloaded_slot_count ||
+      (replaced_count && block_count + *replaced_count != core.page_area->get_block_count())) {
+    return make_error(ErrorCode::kCorruption,
+                      "the pages are misaccounted: slot_count={} expected={} block_count={} "
+                      "replaced_block_count={} expected={}",
+                      unclaimed_count, unloaded_slot_count, block_count, replaced_count.value_or(0),
+                      core.page_area->get_block_count());
+  }
+  return {};
+}
+
 }  // namespace
 
 void StoreCore::commit_change(Change change, Journal::Commit commit) {
@@ -33,13 +79,17 @@ void StoreCore::commit_change(Change change, Journal::Commit commit) {
                    "change_type={} cluster_version={}", change.index(),
                    versions.get_cluster_version());
   journal->commit_change(std::move(change), commit);
+  if (pager) {
+    pager->schedule_steps();
+  }
   reclaimer->schedule_step();
 }
 
 SpaceAccount StoreCore::get_account() const {
   return {.geometry = *geometry,
           .free_slot_count = data_area->get_free_slot_count(),
-          .metadata = {state.get_image_bytes(), geometry->get_max_image_bytes()},
+          .metadata = {state.get_image_bytes() + state.get_pages().get_usage().page_bytes,
+                       geometry->get_max_image_bytes()},
           .memory = {state.get_memory_bytes() + excess_memory_bytes, memory_budget.map_bytes}};
 }
 
@@ -71,6 +121,9 @@ Result<> StoreCore::check_consistency() const {
                       image_bytes, state.get_usage().slot_count, state.get_image_bytes());
   }
 
+  if (Result<> result = check_pages(*this, slots); !result) {
+    return result;
+  }
   for (const DeletedVersions& deleted : state.deleted_versions) {
     collect_version_slots(deleted.versions, slots);
   }

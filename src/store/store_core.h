@@ -7,6 +7,8 @@
 #include "store/block_store.h"
 #include "store/memory_compactor.h"
 #include "store/metadata_scrubber.h"
+#include "store/paging/merged_extents.h"
+#include "store/paging/pager.h"
 #include "store/reclaimer.h"
 #include "store/space_account.h"
 
@@ -40,9 +42,14 @@ struct StoreCore {
   std::optional<DataArea> data_area;
   std::optional<CheckpointSpace> checkpoint_space;
   std::optional<Checkpointer> checkpointer;
+  std::optional<PagedMapOptions> paged_map_options;
+  std::optional<PageArea> page_area;  // Once the checkpoint log is split.
   std::optional<Journal> journal;
   std::optional<Reclaimer> reclaimer;
   std::optional<MetadataScrubber> metadata_scrubber;
+  ExtentPins extent_pins;
+  std::optional<Pager> pager;  // With `page_area`.
+  MergedExtentCache merged_extents;
   MemoryCompactor memory_compactor{loop, device, scheduler, state};
   // The slots of merges whose data is being written, by the first slot of each merge.
   std::map<Slot, SlotList> merging_slots;

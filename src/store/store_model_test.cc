@@ -71,6 +71,18 @@ class ModelRun : StoreTestHarness {
   ModelRun(uint64_t seed, bool has_recovery_changes)
       : StoreTestHarness(seed), random_(seed), has_recovery_changes_(has_recovery_changes) {}
 
+  // The store is converted when it rises to the newest version. Any extent can get a page, and the
+  // cache holds none, a few or all.
+  void enable_paged_map() {
+    constexpr uint64_t kCacheSizes[] = {0, 3000, 1 << 20};
+    constexpr uint64_t kBufferSizes[] = {0, 16, 64};
+    constexpr size_t kMinPageSizes[] = {0, 0, 300};
+    paged_map_options = {.max_cache_bytes = kCacheSizes[random_.draw_below(3)],
+                         .buffer_slot_count = kBufferSizes[random_.draw_below(3)],
+                         .min_page_bytes = kMinPageSizes[random_.draw_below(3)]};
+  }
+  uint64_t get_flush_count() const { return flush_count_; }
+
   // The store rises from `initial_version` to the newest.
   void run_operations(int operation_count, FormatVersion initial_version) {
     disk.get_options().latency = {20us, 200us, random_.draw_chance(0.5) ? 0.05 : 0, 5ms};
@@ -88,12 +100,26 @@ class ModelRun : StoreTestHarness {
       if (random_.draw_chance(0.5)) {
         world.run_for(random_.draw_duration(0us, 150us));
       }
+      if (paged_map_options && random_.draw_chance(0.1)) {
+        run_paging_operation();
+      }
       if (random_.draw_chance(crash_probability)) {
         crash_and_recover();
       }
     }
     world.run_for(2s);
-    check_contents();
+    // A buffered version can hide one in a page, whose slot is then still in use.
+    check_contents(/*is_space_exact=*/!paged_map_options);
+    if (paged_map_options && !testing::Test::HasFailure()) {
+      paged_map_options->buffer_slot_count = 0;
+      store->set_node_metadata(models_.back().node_metadata);
+      sync_store();
+      flush_count_ += store->get_statistics().paging.flush_count;
+      ASSERT_TRUE(restart_store());
+      world.run_for(5s);
+      EXPECT_FALSE(store->get_statistics().paging.has_background_work);
+      check_contents(/*is_space_exact=*/true);
+    }
     EXPECT_TRUE(failures.empty());
   }
 
@@ -204,6 +230,39 @@ class ModelRun : StoreTestHarness {
     }
     last_synced_change_ = first_number_ + models_.size() - 1;
     request_sync();
+  }
+
+  void run_paging_operation() {
+    StoredReplica* replica = find_replica(1 + random_.draw_below(3));
+    const uint64_t choice = random_.draw_below(10);
+    if (choice == 0) {
+      store->scrub_metadata();
+    } else if (choice < 4 || replica == nullptr) {
+      world.run_for(random_.draw_duration(0ms, 5ms));
+    } else if (choice < 7) {
+      check_read(*replica);
+    } else {
+      start_scan_check(*replica);
+    }
+  }
+
+  // The step overlaps later changes, and must return the versions that were needed at its start.
+  void start_scan_check(StoredReplica& replica) {
+    const ModelReplica& model = models_.back().replicas[replica.get_member_id()];
+    const VersionCursor start{kRangeStarts[random_.draw_below(3)], 0};
+    replica.read_versions({.indexes = {{1, kMaxLogIndex}}, .start = start},
+                          [start, expected = list_data_versions(model)](const VersionData& data) {
+                            EXPECT_TRUE(data.batch.is_valid() && data.corrupt_versions.empty());
+                            ASSERT_GT(data.batch.next, start);
+                            std::set<VersionCursor> actual;
+                            for (const BlockVersion& version : data.batch.versions) {
+                              if (!version.is_tombstone) {
+                                actual.insert({version.blocks.first, version.index});
+                              }
+                            }
+                            EXPECT_EQ(actual, std::set(expected.lower_bound(start),
+                                                       expected.lower_bound(data.batch.next)));
+                          });
   }
 
   void apply_entries(StoredReplica& replica) {
@@ -382,6 +441,11 @@ class ModelRun : StoreTestHarness {
   }
 
   bool match_store(Model& model) {
+    std::vector<std::shared_ptr<void>> pins;
+    for (StoredReplica* replica :
+         paged_map_options ? store->list_replicas() : std::vector<StoredReplica*>{}) {
+      pins.push_back(pin_map(*replica, {0, kRangeStarts[2] + kBlocksPerExtent}));
+    }
     return store->get_node_metadata() == model.node_metadata &&
            store->list_replicas().size() == model.replicas.size() + (filler_bytes_ > 0 ? 1 : 0) &&
            std::ranges::all_of(model.replicas, [&](auto& entry) {
@@ -393,6 +457,7 @@ class ModelRun : StoreTestHarness {
   void crash_and_recover() {
     const Result<> consistency = store->check_consistency();
     ASSERT_TRUE(consistency) << consistency.error().message;
+    flush_count_ += store->get_statistics().paging.flush_count;
     const uint64_t old_sequence = store->get_journal_sequence();
     crash_store(random_.draw_chance(0.7));
     while (random_.draw_chance(0.4)) {
@@ -433,8 +498,8 @@ class ModelRun : StoreTestHarness {
     request_sync();
   }
 
-  // The data versions that a full scan returns must be exactly those that a read can resolve to.
-  size_t check_scan(StoredReplica& replica, const ModelReplica& model) {
+  // Those that a read can resolve to.
+  static std::set<VersionCursor> list_data_versions(const ModelReplica& model) {
     std::set<VersionCursor> expected;
     for (const LogIndex index : model.list_readable_indexes()) {
       for (const BlockNumber start : kRangeStarts) {
@@ -445,6 +510,12 @@ class ModelRun : StoreTestHarness {
         }
       }
     }
+    return expected;
+  }
+
+  // A full scan must return exactly the data versions of list_data_versions().
+  size_t check_scan(StoredReplica& replica, const ModelReplica& model) {
+    const std::set<VersionCursor> expected = list_data_versions(model);
     std::set<VersionCursor> actual;
     VersionQuery query{.indexes = {{1, kMaxLogIndex}},
                        .max_data_blocks = 1 + static_cast<uint32_t>(random_.draw_below(32))};
@@ -462,7 +533,7 @@ class ModelRun : StoreTestHarness {
     return expected.size();
   }
 
-  void check_contents() {
+  void check_contents(bool is_space_exact) {
     if (testing::Test::HasFailure()) {
       return;
     }
@@ -476,7 +547,9 @@ class ModelRun : StoreTestHarness {
         slot_count += entry.get_mutation() != nullptr ? entry.get_mutation()->checksums.size() : 0;
       }
     }
-    EXPECT_EQ(store->get_statistics().used_bytes, slot_count * kBlockSize + filler_bytes_);
+    if (is_space_exact) {
+      EXPECT_EQ(store->get_statistics().used_bytes, slot_count * kBlockSize + filler_bytes_);
+    }
     EXPECT_EQ(store->get_pending_bytes(), 0);
   }
 
@@ -492,6 +565,7 @@ class ModelRun : StoreTestHarness {
   Lifetime sync_lifetime_;
   uint64_t last_seed_ = 0;
   uint64_t filler_bytes_ = 0;
+  uint64_t flush_count_ = 0;
 };
 
 class StoreModelTest : public testing::TestWithParam<uint64_t> {};
@@ -508,6 +582,25 @@ TEST_P(StoreModelTest, MatchesReferenceAcrossCrashes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StoreModelTest, testing::Range<uint64_t>(0, 7));
+
+class PagedStoreModelTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(PagedStoreModelTest, MatchesReferenceAcrossCrashes) {
+  constexpr uint64_t kSeedsPerTest = 200;
+  uint64_t flush_count = 0;
+  for (uint64_t seed = GetParam() * kSeedsPerTest;
+       seed < (GetParam() + 1) * kSeedsPerTest && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ModelRun run(seed, /*has_recovery_changes=*/true);
+    run.enable_paged_map();
+    run.run_operations(seed % 50 == 0 ? 4000 : 400,
+                       seed % 2 == 0 ? kPagedMapVersion : kRelease04Version);
+    flush_count += run.get_flush_count();
+  }
+  EXPECT_GT(flush_count, 10 * kSeedsPerTest);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PagedStoreModelTest, testing::Range<uint64_t>(0, 4));
 
 }  // namespace
 }  // namespace steadydisk

@@ -49,7 +49,8 @@ class StoreTestHarness {
     opening_ = open_block_store(
         process.get_runtime(), *device_, *scheduler_,
         {.on_failure = [this](const Error& error) { failures.push_back(error); },
-         .memory = memory_options},
+         .memory = memory_options,
+         .paged_map = paged_map_options},
         [this](Result<std::unique_ptr<BlockStore>> result) {
           open_result_ = std::move(result).map([this](auto opened) { store = std::move(opened); });
           opening_.reset();
@@ -102,6 +103,15 @@ class StoreTestHarness {
         [&](auto on_done) { replica.merge_versions(batch, is_repair, on_done); });
   }
 
+  // Fails the test's process if a page is unreadable.
+  std::shared_ptr<void> pin_map(StoredReplica& replica, BlockRange blocks) {
+    std::shared_ptr<void> pin;
+    const auto result =
+        wait_for_result<Result<>>([&](auto on_done) { pin = replica.pin_map(blocks, on_done); });
+    STEADYDISK_CHECK(result, "{}", result.error().message);
+    return pin;
+  }
+
   // Replaces one sector of the disk with a constant.
   void overwrite_sector(uint64_t block, size_t sector, std::byte value = std::byte{0x5a}) {
     SimulatedDisk::Image image = disk.get_image();
@@ -119,6 +129,7 @@ class StoreTestHarness {
   std::vector<Error> failures;
   // These apply from the next opening.
   MemoryOptions memory_options;
+  std::optional<PagedMapOptions> paged_map_options;
   std::function<std::unique_ptr<Device>(std::unique_ptr<Device>)> wrap_device = std::identity();
 
  private:

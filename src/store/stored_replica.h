@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
+#include <memory>
 #include <vector>
 
 #include "base/callback.h"
@@ -22,11 +23,15 @@ struct BlockData {
   Buffer data;
   // Versions that failed their checksum or could not be read. If any, `data` is unverified.
   std::vector<BlockVersion> corrupt_versions;
+  // The blocks' map page is unreadable. Each block then has a corrupt version with index 0.
+  bool is_map_damaged = false;
 };
 
 struct VersionData {
   VersionBatch batch;  // Omits the corrupt versions.
   std::vector<BlockVersion> corrupt_versions;
+  // The map page at the query's start is unreadable. The batch is empty, and `next` is that start.
+  bool is_map_damaged = false;
 };
 
 // One member's log tail, block versions and metadata. BlockStore owns it.
@@ -87,7 +92,23 @@ class StoredReplica {
   // Does nothing if there is no copy at `position`.
   virtual void release_partial_copies(LogPosition position) = 0;
 
-  // The next three methods judge a trim of `blocks` by the applied versions.
+  // With StoreOptions::paged_map, versions can be in map pages on the device, one for each extent.
+  // A method that *needs the map* of some blocks ends the process unless is_map_loaded() is true
+  // for them. That stays true until the caller returns to the event loop or changes the store.
+  virtual bool is_map_loaded(BlockRange blocks) const = 0;
+  // Loads the map of `blocks`, which span few extents, and keeps it loaded until the result is
+  // destroyed. That also cancels `on_loaded`, which fails if a page is unreadable. A pinned extent
+  // frees no slot of its page.
+  [[nodiscard]] virtual std::shared_ptr<void> pin_map(BlockRange blocks,
+                                                      Callback<Result<>> on_loaded) = 0;
+  // The numbers of the extents whose pages were unreadable at the last attempt.
+  virtual std::vector<uint32_t> list_damaged_extents() const = 0;
+  // Forgets the versions of the page, unless it has become readable. The caller has first merged,
+  // as repairs, every version of the extent from members that hold them.
+  virtual void discard_damaged_page(uint32_t extent_number) = 0;
+
+  // The next three methods judge a trim of `blocks` by the applied versions. Unless they lie in one
+  // extent whose map is loaded, a map page counts as data that any snapshot retains.
 
   // True if they include data, or two runs of tombstones that the trim would merge.
   virtual bool can_trim_free_space(BlockRange blocks) const = 0;
@@ -97,15 +118,16 @@ class StoredReplica {
   // tombstones that one trim would merge. If there are none, `blocks`, which lie in one extent.
   virtual BlockRange widen_trim(BlockRange blocks, Interval extent_numbers) const = 0;
 
-  // The newest applied version. A block with none has a tombstone with index 0.
+  // The newest applied version. A block with none has a tombstone with index 0. Needs the map.
   virtual BlockVersion get_newest_version(BlockNumber block) const = 0;
 
   // In the next three methods, `as_of_index` is the applied index or a live snapshot's index, and
   // each block resolves to its newest version at or below it. `blocks` lies in one extent.
 
-  // The lowest index among the resolved versions. A block with no version counts as 0.
+  // The lowest index among the resolved versions. A block with no version counts as 0. Needs the
+  // map.
   virtual LogIndex get_oldest_version_index(BlockRange blocks, LogIndex as_of_index) const = 0;
-  // The blocks that resolve to data, not to a tombstone or to nothing.
+  // The blocks that resolve to data, not to a tombstone or to nothing. Needs the map.
   virtual IntervalSet list_allocated_blocks(BlockRange blocks, LogIndex as_of_index) const = 0;
   // Resolves up to kMaxTransferBlocks during the call, then reads and verifies them as foreground
   // work.
@@ -117,7 +139,8 @@ class StoredReplica {
   // Like read_blocks(), but the scheduler does not count it as foreground load.
   virtual void read_blocks_in_background(BlockRange blocks, LogIndex as_of_index,
                                          Callback<BlockData> on_done) = 0;
-  // Answers from memory, for a prefix of the blocks that bounds its CPU time.
+  // Answers from memory, for a prefix of the blocks that bounds its CPU time. Needs the map of the
+  // first block.
   virtual BlockChanges list_changes(const ChangeQuery& query) const = 0;
 
   // Resolves one step of a scan during the call, then reads and verifies the data. It skips
@@ -135,7 +158,8 @@ class StoredReplica {
   // that is already held is rewritten only if `is_repair` is set. When `on_done` reports success,
   // the versions are visible and precede every later change; sync() makes them durable. Fails with
   // kNoSpace from SpaceLevel::kCritical on, unless `is_repair` is set and slots remain. A merge of
-  // up to kMaxTransferBlocks versions is atomic.
+  // up to kMaxTransferBlocks versions is atomic. Only a repair succeeds over an unreadable map
+  // page.
   virtual void merge_versions(VersionBatch batch, bool is_repair, Callback<Result<>> on_done) = 0;
 };
 

@@ -7,6 +7,8 @@ namespace {
 
 // A window holds the images of several replicas, so that several shards have work.
 constexpr uint64_t kMaxWindowPages = 32768;
+// The images of a paged store are smaller, and faulting in larger windows would delay its start.
+constexpr uint64_t kMaxPagedWindowPages = 8192;
 constexpr uint64_t kMinWindowsPerRing = 16;
 constexpr size_t kWindowCount = 2;
 constexpr uint64_t kPagesPerRead = 256;
@@ -21,6 +23,8 @@ MemberId get_member_id(const Change& change) {
       [](const auto& alternative) -> MemberId {
         if constexpr (requires { alternative.member_id; }) {
           return alternative.member_id;
+        } else if constexpr (requires { alternative.map; }) {
+          return alternative.map.member_id;
         }
         return 0;
       },
@@ -50,7 +54,8 @@ CheckpointReplay::CheckpointReplay(EventLoop& loop, StoreDevice& device,
     shard.set_format_version(superblock.format_version);
   }
   const uint64_t page_count =
-      std::min(get_max_window_pages(ring_), superblock.log_end - superblock.log_start);
+      std::min({get_max_window_pages(ring_), superblock.log_end - superblock.log_start,
+                superblock.log_split_position ? kMaxPagedWindowPages : kMaxWindowPages});
   for (size_t count = 0; count < kWindowCount; ++count) {
     read_window(Buffer::allocate(page_count * kBlockSize));
   }
@@ -207,7 +212,10 @@ void CheckpointReplay::finish_window() {
     report_corruption("does not end as the superblock states");
   } else {
     for (StoreState& shard : shards_) {
-      state_.merge_shard(std::move(shard));
+      if (!state_.merge_shard(std::move(shard))) {
+        report_corruption("gives two members one map id");
+        return;
+      }
     }
     finish_replay(std::move(replay_starts_));
   }

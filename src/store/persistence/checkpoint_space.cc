@@ -103,9 +103,8 @@ PageRun CheckpointSpace::locate_pages(uint64_t position, uint64_t max_count) con
     }
     max_count = std::min(max_count, run->position - position);
   }
-  const BlockRing& ring = geometry_.checkpoint_log;
-  return {position, static_cast<Slot>(ring.get_block(position)),
-          static_cast<uint32_t>(std::min(max_count, ring.count_blocks_before_wrap(position)))};
+  return {position, static_cast<Slot>(ring_.get_block(position)),
+          static_cast<uint32_t>(std::min(max_count, ring_.count_adjacent_blocks(position)))};
 }
 
 bool CheckpointSpace::allocate_pages(const Superblock& superblock, uint64_t count) {
@@ -170,6 +169,7 @@ std::optional<BlockReference> CheckpointSpace::append_index_writes(
 }
 
 void CheckpointSpace::release_blocks(const Superblock& superblock) {
+  ring_ = LogRing(superblock);
   std::vector<Slot> blocks = std::exchange(index_blocks_, std::exchange(next_index_blocks_, {}));
   for (; !runs_.empty() && runs_.front().get_end_position() <= superblock.log_start;
        runs_.pop_front()) {
@@ -193,7 +193,7 @@ std::deque<PageRun>::const_iterator CheckpointSpace::find_run(uint64_t position)
 }
 
 bool CheckpointSpace::is_ring_block_free(uint64_t position, uint64_t log_start) const {
-  const uint64_t ring_block_count = geometry_.checkpoint_log.block_count;
+  const uint64_t ring_block_count = ring_.get_block_count();
   while (position - log_start >= ring_block_count) {
     position -= ring_block_count;
     if (const auto run = find_run(position); run == runs_.end() || run->position > position) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "store/persistence/data_area.h"
-#include "store/persistence/superblock.h"
+#include "store/persistence/log_ring.h"
 
 namespace steadydisk {
 
@@ -34,8 +34,11 @@ struct OverflowIndexBlock {
 // and from kLogParityVersion a copy of that index if enough blocks are free.
 class CheckpointSpace {
  public:
-  CheckpointSpace(StoreDevice& device, DataArea& data_area, const Geometry& geometry)
-      : device_(device), data_area_(data_area), geometry_(geometry) {}
+  CheckpointSpace(StoreDevice& device, DataArea& data_area, const Superblock& superblock)
+      : device_(device),
+        data_area_(data_area),
+        geometry_(superblock.block_count),
+        ring_(superblock) {}
 
   // Reads the index and its copy, and passes how many of the two are damaged. If neither is intact,
   // the error is reported to the device instead.
@@ -48,6 +51,7 @@ class CheckpointSpace {
   std::optional<Slot> claim_blocks();
   bool is_pinned(Slot block) const { return pinned_slots_.contains(block); }
 
+  const LogRing& get_ring() const { return ring_; }
   // The longest run of at most `max_count` pages from `position`.
   PageRun locate_pages(uint64_t position, uint64_t max_count) const;
   // The position after the last overflow page, or 0 if there is none.
@@ -82,6 +86,7 @@ class CheckpointSpace {
   StoreDevice& device_;
   DataArea& data_area_;
   const Geometry geometry_;
+  LogRing ring_;                            // Of the durable superblock.
   std::optional<SlotAllocator> extension_;  // Of the blocks beyond the formatted size.
   std::deque<PageRun> runs_;                // The overflow pages, ascending by position.
   std::set<Slot> pinned_slots_;

@@ -202,7 +202,7 @@ void Checkpointer::run_step(std::unique_ptr<BackgroundScheduler::Permit> permit)
 bool Checkpointer::start_checkpoint() {
   const uint64_t used_pages = superblock_.log_end - superblock_.log_start;
   const auto fits_ring = [&](size_t size_bytes) {
-    return used_pages + count_pages(size_bytes) <= geometry_.checkpoint_log.block_count;
+    return used_pages + count_pages(size_bytes) <= space_.get_ring().get_block_count();
   };
   // A shorter checkpoint may release enough of the ring for the other frames.
   const bool must_fit_ring = fits_ring(frames_.front().bytes.size());
@@ -245,6 +245,9 @@ void Checkpointer::take_frame() {
 }
 
 void Checkpointer::commit_checkpoint(std::unique_ptr<BackgroundScheduler::Permit> permit) {
+  if (Superblock& next = checkpoint_->superblock; can_split_log(next)) {
+    next.log_split_position = next.log_start;
+  }
   std::optional<std::vector<BlockWrite>> index_writes =
       space_.prepare_index(checkpoint_->superblock);
   if (!index_writes) {
@@ -271,6 +274,13 @@ void Checkpointer::commit_checkpoint(std::unique_ptr<BackgroundScheduler::Permit
   }
 }
 
+bool Checkpointer::can_split_log(const Superblock& next) const {
+  return is_split_requested_ && !next.log_split_position &&
+         next.format_version >= kPagedMapVersion && space_.get_overflow_end() == 0 &&
+         !is_state_above_capacity() &&
+         next.log_end - next.log_start <= LogRing::count_split_blocks(geometry_.checkpoint_log);
+}
+
 void Checkpointer::finish_checkpoint() {
   if (checkpoint_->superblock.log_end / geometry_.checkpoint_log.block_count !=
       superblock_.log_end / geometry_.checkpoint_log.block_count) {
@@ -284,6 +294,7 @@ void Checkpointer::finish_checkpoint() {
   if (space_.get_overflow_end() != 0) {
     on_overflow_();
   }
+  on_finished_();
   on_checkpoint_();
 }
 

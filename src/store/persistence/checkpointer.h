@@ -31,6 +31,11 @@ class Checkpointer {
   // Runs first, after each checkpoint that leaves pages outside the ring.
   void set_overflow_handler(Callback<> handler) { on_overflow_ = std::move(handler); }
 
+  // Runs after each checkpoint, before its handler.
+  void set_checkpoint_observer(Callback<> observer) { on_finished_ = std::move(observer); }
+  // The first checkpoint from kPagedMapVersion on whose log fits half of the ring splits it.
+  void request_log_split() { is_split_requested_ = true; }
+
   // Queues the payload of the record that ends at `journal_end`. The state must reflect exactly
   // the payloads added so far.
   void add_payload(std::span<const std::byte> payload, uint64_t journal_end);
@@ -93,6 +98,7 @@ class Checkpointer {
   bool start_checkpoint();
   void take_frame();
   void commit_checkpoint(std::unique_ptr<BackgroundScheduler::Permit> permit);
+  bool can_split_log(const Superblock& next) const;
   void finish_checkpoint();
   void report_exhaustion();
 
@@ -107,6 +113,8 @@ class Checkpointer {
   const size_t max_checkpoint_bytes_;
   Callback<> on_checkpoint_;
   Callback<> on_overflow_ = [] {};
+  Callback<> on_finished_ = [] {};
+  bool is_split_requested_ = false;
   ReplayStarts replay_starts_;
 
   std::deque<Frame> frames_;

@@ -16,12 +16,13 @@ constexpr size_t kMaxUndeferredSlotCount = 128;
 struct DataArea::Read {
   VersionList versions;
   SlotData result;
+  bool must_verify = true;
   size_t pending_count = 0;
   Callback<SlotData> on_done;
 
   bool has_expected_checksum(size_t block) const {
     const auto bytes = result.data.get_bytes().subspan(block * kBlockSize, kBlockSize);
-    return compute_checksum(bytes) == versions[block].checksum;
+    return !must_verify || compute_checksum(bytes) == versions[block].checksum;
   }
 };
 
@@ -42,10 +43,12 @@ void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<Bl
   }
 }
 
-void DataArea::read_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done) {
+void DataArea::start_read(VersionList versions, IoClass io_class, bool must_verify,
+                          Callback<SlotData> on_done) {
   const size_t count = versions.size();
   const auto read = std::make_shared<Read>(Read{.versions = std::move(versions),
                                                 .result = {Buffer::allocate(count * kBlockSize)},
+                                                .must_verify = must_verify,
                                                 .on_done = std::move(on_done)});
   for (size_t first = 0, end = 1; first < count; first = end++) {
     const Slot slot = read->versions[first].slot;
@@ -165,7 +168,7 @@ void DataArea::collect_pending_slots(std::vector<Slot>& slots) const {
 void DataArea::finish_read(Read& read) {
   if (read.result.is_corrupt.any()) {
     count_rare_path<"store.corrupt_slot">();
-    device_.get_read_back_check().start_check(first_slot_);
+    start_read_back_check();
   }
   read.on_done(std::move(read.result));
 }

@@ -41,7 +41,15 @@ class DataArea {
   SlotList allocate_slots(size_t count, AllocationHint hint = {});
 
   // Reads and verifies up to kMaxTransferBlocks. `on_done` never runs inside the call.
-  void read_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done);
+  void read_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done) {
+    start_read(std::move(versions), io_class, /*must_verify=*/true, std::move(on_done));
+  }
+  // The same, but only an unreadable block counts as corrupt. The caller verifies the others, and
+  // calls start_read_back_check() if one is corrupt.
+  void read_unverified_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done) {
+    start_read(std::move(versions), io_class, /*must_verify=*/false, std::move(on_done));
+  }
+  void start_read_back_check() { device_.get_read_back_check().start_check(first_slot_); }
   // Writes data that is already durable in the journal, without a flush, and after the requests
   // that are ready. Until `on_done`, reads of its slots are served from memory.
   void write_back_slots(std::vector<BlockWrite> writes, Callback<> on_done);
@@ -65,6 +73,8 @@ class DataArea {
     bool is_freed = false;
   };
 
+  void start_read(VersionList versions, IoClass io_class, bool must_verify,
+                  Callback<SlotData> on_done);
   void finish_read(Read& read);
 
   StoreDevice& device_;

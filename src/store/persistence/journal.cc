@@ -87,6 +87,9 @@ void Journal::commit_change(Change change, Commit commit) {
     return;
   }
 
+  if (commit == Commit::kWithNext) {
+    return;
+  }
   if (commit != Commit::kLazy) {
     sync_position_ = batch.position + 1;
     batch.pending_bytes += size;

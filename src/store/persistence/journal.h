@@ -18,9 +18,10 @@ namespace steadydisk {
 class Journal {
  public:
   enum class Commit : uint8_t {
-    kAtOnce,  // The batch is submitted after the current events, unless the device is congested.
-    kOnSync,  // It is submitted by sync(), by a later change, or by the timer.
-    kLazy,    // Like kOnSync, but sync() does not wait for it.
+    kAtOnce,    // The batch is submitted after the current events, unless the device is congested.
+    kOnSync,    // It is submitted by sync(), by a later change, or by the timer.
+    kLazy,      // Like kOnSync, but sync() does not wait for it.
+    kWithNext,  // Its record also holds the next change, which follows at once.
   };
 
   // Starts at the checkpointer's journal position.

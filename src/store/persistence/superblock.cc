@@ -84,6 +84,7 @@ Result<Superblock> decode_superblock(std::span<const std::byte> block) {
       superblock.block_count < Geometry::kMinBlockCount ||
       superblock.block_count > Geometry::kMaxBlockCount ||
       superblock.log_start > superblock.log_end ||
+      superblock.log_split_position > superblock.log_start ||
       superblock.log_end - superblock.log_start >
           (superblock.overflow_index.block != kNoSlot
                ? Geometry::kMaxBlockCount

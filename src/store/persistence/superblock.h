@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "base/result.h"
@@ -67,7 +68,8 @@ struct Superblock {
   PassCursor pass_cursor;
   // The cluster version. It precedes the fields, so an older release refuses the store.
   FormatVersion format_version = kOldestVersion;
-  BlockReference overflow_index;  // See CheckpointSpace.
+  std::optional<uint64_t> log_split_position;  // See LogRing. Only a paged store has one.
+  BlockReference overflow_index;               // See CheckpointSpace.
   BlockReference overflow_index_copy;
   BlockReference log_parity;  // The LogParity of the pages from `log_start` to `log_end`.
 
@@ -75,6 +77,7 @@ struct Superblock {
                     log_end, last_page_hash, pass_cursor)
   STEADYDISK_FIELDS_SINCE(4, overflow_index)
   STEADYDISK_FIELDS_SINCE(5, overflow_index_copy, log_parity)
+  STEADYDISK_FIELDS_SINCE(kPagedMapVersion, log_split_position)
 };
 
 Buffer encode_superblock(const Superblock& superblock);

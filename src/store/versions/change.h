@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <variant>
@@ -8,6 +9,7 @@
 #include "group/partial_copy.h"
 #include "group/replica_metadata.h"
 #include "store/versions/extent_versions.h"
+#include "store/versions/page_descriptor.h"
 
 // The records of the journal and the checkpoint log. Changing one changes the format version.
 namespace steadydisk::change {
@@ -160,6 +162,53 @@ struct AddRetainedTrims {
   static FormatVersion get_min_version() { return kSparseFormatVersion; }
 };
 
+// Replaces the page of an extent, and the versions that the replica holds beside that page. It
+// releases no slot. Its journal record also holds the matching UpdatePagedSlots.
+struct ReplacePage {
+  PagedMapLabel map;
+  uint16_t extent_number = 0;
+  std::optional<PageDescriptor> page;
+  std::optional<ExtentRecord> buffer;
+
+  STEADYDISK_FIELDS(map, extent_number, page, buffer)
+  static FormatVersion get_min_version() { return kPagedMapVersion; }
+};
+
+// Changes the set of the slots that pages own. It names no member, so that a parallel replay keeps
+// the order in which a slot has passed from one replica to another.
+struct UpdatePagedSlots {
+  std::vector<Slot> added_slots;
+  std::vector<Slot> removed_slots;
+
+  STEADYDISK_FIELDS(added_slots, removed_slots)
+  static FormatVersion get_min_version() { return kPagedMapVersion; }
+};
+
+struct NumberedPage {
+  uint16_t extent_number = 0;
+  PageDescriptor descriptor;
+
+  STEADYDISK_FIELDS(extent_number, descriptor)
+};
+
+// It occurs only in the checkpoint log.
+struct DefinePages {
+  PagedMapLabel map;
+  std::vector<NumberedPage> pages;
+
+  STEADYDISK_FIELDS(map, pages)
+  static FormatVersion get_min_version() { return kPagedMapVersion; }
+};
+
+// Replaces one chunk of the set of UpdatePagedSlots. It occurs only in the checkpoint log.
+struct DefinePagedSlots {
+  uint16_t chunk_number = 0;
+  std::vector<uint64_t> words;  // See SlotBitmap::get_chunk_words().
+
+  STEADYDISK_FIELDS(chunk_number, words)
+  static FormatVersion get_min_version() { return kPagedMapVersion; }
+};
+
 }  // namespace steadydisk::change
 
 namespace steadydisk {
@@ -169,7 +218,9 @@ using Change =
                  change::SetMetadata, change::AppendEntry, change::TruncateLog, change::ApplyEntry,
                  change::InstallState, change::MergeVersions, change::ReclaimVersions,
                  change::DefineVersions, change::Padding, change::DefineThinExtents,
-                 change::AddRetainedTrims, change::SavePartialCopy, change::ReleasePartialCopies>;
+                 change::AddRetainedTrims, change::SavePartialCopy, change::ReleasePartialCopies,
+                 change::ReplacePage, change::UpdatePagedSlots, change::DefinePages,
+                 change::DefinePagedSlots>;
 
 // The slots to which the journal writes the payload of `change`.
 inline std::span<const Slot> get_payload_slots(const Change& change) {

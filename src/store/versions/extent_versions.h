@@ -61,6 +61,8 @@ class ExtentVersions {
   using Visitor = absl::FunctionRef<bool(const VersionRun& run)>;
 
   StoredVersion resolve_block(uint32_t offset, LogIndex as_of_index) const;
+  // Without whole trims: a block that only those cover has no version here.
+  StoredVersion get_newest_version(uint32_t offset) const { return newest_.get_version(offset); }
   bool contains_version(uint32_t offset, LogIndex index) const;
   // True if a version at `index`, held or not, is the block's newest or a snapshot retains it.
   bool is_version_needed(uint32_t offset, LogIndex index, const GroupState& state) const;

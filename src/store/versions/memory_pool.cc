@@ -17,6 +17,7 @@ constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kSlabBytes = 4 * kHugePageBytes;
 // A small store keeps small pages, so that it uses only the memory that it touches.
 constexpr size_t kSmallPageSlabCount = 3;
+constexpr int kMaxSpinCount = 100;
 constexpr size_t kMinObjectBytes = round_to_size_class(1);
 
 struct SpanHeader {
@@ -52,7 +53,7 @@ struct alignas(kSlabBytes) Slab {
 class MemoryPool {
  public:
   void* allocate_object(size_t object_bytes) {
-    const std::lock_guard lock(mutex_);
+    const std::unique_lock lock = lock_pool();
     SpanHeader*& list = partial_spans_[object_bytes / kMinObjectBytes];
     if (list == nullptr) {
       link_span(list, take_empty_span());
@@ -75,7 +76,7 @@ class MemoryPool {
   }
 
   void free_object(void* object, size_t object_bytes) {
-    const std::lock_guard lock(mutex_);
+    const std::unique_lock lock = lock_pool();
     SpanHeader*& list = partial_spans_[object_bytes / kMinObjectBytes];
     SpanHeader& span = Slab::find_header(object);
     *static_cast<void**>(object) = std::exchange(span.first_free_object, object);
@@ -93,19 +94,19 @@ class MemoryPool {
   }
 
   bool should_move_object(void* object, size_t object_bytes) {
-    const std::lock_guard lock(mutex_);
+    const std::unique_lock lock = lock_pool();
     const SpanHeader& span = Slab::find_header(object);
     return span.used_bytes < kPoolSpanBytes &&
            &span != partial_spans_[object_bytes / kMinObjectBytes];
   }
 
   size_t get_peak_bytes() {
-    const std::lock_guard lock(mutex_);
+    const std::unique_lock lock = lock_pool();
     return span_count_ * kPoolSpanBytes;
   }
 
   PoolUsage get_usage() {
-    const std::lock_guard lock(mutex_);
+    const std::unique_lock lock = lock_pool();
     const size_t fragmented_bytes = used_span_count_ * kPoolSpanBytes - object_bytes_;
     size_t compactable_bytes = fragmented_bytes;
     for (const SpanHeader* span : partial_spans_) {
@@ -117,6 +118,16 @@ class MemoryPool {
   }
 
  private:
+  // The lock is held for less time than a sleep takes.
+  std::unique_lock<std::mutex> lock_pool() {
+    for (int count = 0; count < kMaxSpinCount; ++count) {
+      if (std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+        return lock;
+      }
+    }
+    return std::unique_lock(mutex_);
+  }
+
   static void link_span(SpanHeader*& list, SpanHeader& span) {
     span.previous = nullptr;
     span.next = std::exchange(list, &span);

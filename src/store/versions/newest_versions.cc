@@ -236,7 +236,16 @@ bool NewestVersions::load_sparse_image(uint32_t first, uint32_t end,
     if (run.version.index == 0 || run.first < first || run.end <= run.first || run.end > end) {
       return false;
     }
-    store_run(run);
+    // Most runs follow all others, and need no search.
+    const VersionRun last = runs_.empty() ? VersionRun{} : runs_.back().get_run();
+    if (!dense_ && last.end <= run.first &&
+        (run.version.has_data() || last.version != run.version)) {
+      runs_.resize(++run_count_);
+      runs_.end()[-1] = KeyedVersion::make_from_run(run);
+      slot_count_ += run.version.has_data() ? 1 : 0;
+    } else {
+      store_run(run);
+    }
     highest_index = std::max(highest_index, run.version.index);
   }
   return words.size() % 2 == 0;

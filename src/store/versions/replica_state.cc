@@ -7,6 +7,7 @@
 
 #include "base/callback.h"
 #include "group/replica_cost.h"
+#include "store/versions/extent_record.h"
 #include "store/versions/thin_image.h"
 
 namespace steadydisk {
@@ -359,6 +360,21 @@ bool ReplicaState::apply_change(change::AddRetainedTrims& change, Effects& effec
     });
   }
   return is_valid;
+}
+
+bool ReplicaState::apply_change(change::ReplacePage& change, Effects& /*effects*/) {
+  std::optional<ExtentVersions> buffer =
+      change.buffer ? load_extent_record(*change.buffer) : ExtentVersions{};
+  if (!buffer) {
+    return false;
+  }
+  const BlockRange blocks{change.extent_number * kBlocksPerExtent, kBlocksPerExtent};
+  versions_.modify_extent(blocks.first,
+                          [&](ExtentVersions& extent) { extent = *std::move(buffer); });
+  if (!change.buffer) {
+    versions_.erase_range(blocks);
+  }
+  return true;
 }
 
 absl::InlinedVector<StoredVersion, 4> ReplicaState::list_tail_versions(size_t tail_offset) const {

@@ -60,6 +60,8 @@ class ReplicaState {
   bool apply_change(change::AddRetainedTrims& change, Effects& effects);
   bool apply_change(change::SavePartialCopy& change, Effects& effects);
   bool apply_change(change::ReleasePartialCopies& change, Effects& effects);
+  // Only the part that concerns the versions in memory.
+  bool apply_change(change::ReplacePage& change, Effects& effects);
 
   void drop_term(LogIndex start_index) { applied_state_.drop_term(start_index); }
   void compact_memory(BlockRange blocks) { versions_.compact_memory(blocks); }

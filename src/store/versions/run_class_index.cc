@@ -35,6 +35,16 @@ void RunClassIndex::set_classes(size_t word, ClassSet classes) {
   }
 }
 
+void RunClassIndex::rebuild_tree() {
+  for (size_t level = 0; level + 1 < levels_.size(); ++level) {
+    for (size_t node = 0; node * kChildCount < levels_[level].size(); ++node) {
+      const ClassSet* children = &levels_[level][node * kChildCount];
+      levels_[level + 1][node] =
+          std::accumulate(children, children + kChildCount, ClassSet{0}, std::bit_or());
+    }
+  }
+}
+
 size_t RunClassIndex::find_first_word(int run_class) const {
   size_t node = 0;
   for (auto level = levels_.rbegin() + 1; level != levels_.rend(); ++level) {

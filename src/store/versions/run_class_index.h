@@ -18,6 +18,10 @@ class RunClassIndex {
   // The union over all words.
   ClassSet get_classes() const { return levels_.back().front(); }
   void set_classes(size_t word, ClassSet classes);
+  // Like set_classes(), but several threads may call it for different words. Nothing else may run
+  // until rebuild_tree() has.
+  void set_leaf(size_t word, ClassSet classes) { levels_.front()[word] = classes; }
+  void rebuild_tree();
   // `run_class` is in get_classes().
   size_t find_first_word(int run_class) const;
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <bit>
+#include <utility>
 
 #include "base/check.h"
 #include "store/versions/memory_pool.h"
@@ -12,6 +13,7 @@ namespace steadydisk {
 namespace {
 
 constexpr uint64_t kWordBits = 64;
+constexpr uint64_t kWordsPerPart = 1 << 18;
 constexpr int kMaxRunClass = 6;  // 256 KiB, a whole word.
 constexpr uint64_t kFreeWord = ~uint64_t{0};
 // Deep queues of small writes would otherwise use up every long run.
@@ -55,6 +57,7 @@ SlotAllocator::SlotAllocator(Slot first_slot, uint64_t slot_count)
       slot_count_(slot_count),
       free_count_(slot_count),
       free_word_count_(slot_count / kWordBits),
+      part_counts_(slot_count / kWordBits / kWordsPerPart + 1),
       free_bits_(make_bitmap(slot_count)),
       run_classes_(free_bits_.size()) {
   index_word(0);
@@ -118,13 +121,57 @@ std::optional<Slot> SlotAllocator::claim_slots_concurrently(std::span<const Slot
   return std::nullopt;
 }
 
-void SlotAllocator::finish_concurrent_claims() {
-  free_count_ = 0;
-  for (uint64_t word = 0; word + 1 < free_bits_.size(); ++word) {
-    free_count_ += std::popcount(free_bits_[word]);
-    index_word(word);
+std::optional<Slot> SlotAllocator::claim_bitmap_concurrently(uint64_t first_slot,
+                                                             std::span<const uint64_t> words) {
+  // The allocator's words start `shift` slots after those of `words`.
+  const uint64_t shift = (first_slot_ - first_slot) % kWordBits;
+  uint64_t previous_word = 0;
+  for (size_t index = 0; index <= words.size(); ++index) {
+    const uint64_t word = index < words.size() ? words[index] : 0;
+    const auto mask = static_cast<uint64_t>(
+        (__uint128_t{word} << kWordBits | std::exchange(previous_word, word)) >> shift);
+    const uint64_t mask_slot = first_slot + index * kWordBits + shift - kWordBits;
+    const uint64_t bit = mask_slot - first_slot_;
+    const uint64_t old_bits = mask != 0 && bit < slot_count_
+                                  ? std::atomic_ref(free_bits_[bit / kWordBits])
+                                        .fetch_and(~mask, std::memory_order_relaxed)
+                                  : 0;
+    if (const uint64_t conflicts = mask & ~old_bits) {
+      return mask_slot + std::countr_zero(conflicts);
+    }
   }
-  free_word_count_ = std::ranges::count(free_bits_, kFreeWord);
+  return std::nullopt;
+}
+
+void SlotAllocator::finish_concurrent_claims() {
+  for (size_t index = 0; index < get_part_count(); ++index) {
+    index_part_concurrently(index);
+  }
+  finish_concurrent_indexing();
+}
+
+size_t SlotAllocator::get_part_count() const { return part_counts_.size(); }
+
+void SlotAllocator::index_part_concurrently(size_t part_index) {
+  uint64_t free_count = 0;
+  uint64_t free_word_count = 0;
+  const uint64_t end = std::min<uint64_t>((part_index + 1) * kWordsPerPart, free_bits_.size() - 1);
+  for (uint64_t word = part_index * kWordsPerPart; word < end; ++word) {
+    free_count += std::popcount(free_bits_[word]);
+    free_word_count += free_bits_[word] == kFreeWord ? 1 : 0;
+    run_classes_.set_leaf(word, free_bits_[word] != 0 ? find_classes(word) : 0);
+  }
+  part_counts_[part_index] = {free_count, free_word_count};
+}
+
+void SlotAllocator::finish_concurrent_indexing() {
+  free_count_ = 0;
+  free_word_count_ = 0;
+  for (const auto& [free_count, free_word_count] : part_counts_) {
+    free_count_ += free_count;
+    free_word_count_ += free_word_count;
+  }
+  run_classes_.rebuild_tree();
 }
 
 void SlotAllocator::free_slots(std::span<const Slot> slots) {
@@ -162,13 +209,13 @@ size_t SlotAllocator::count_free_bits(uint64_t bit) const {
   return std::countr_one(static_cast<uint64_t>(window >> bit % kWordBits));
 }
 
-void SlotAllocator::index_word(uint64_t word) {
+RunClassIndex::ClassSet SlotAllocator::find_classes(uint64_t word) const {
   const auto class_starts = find_run_starts(free_bits_, word);
   RunClassIndex::ClassSet classes = 0;
   for (int run_class = 0; run_class <= kMaxRunClass; ++run_class) {
     classes |= static_cast<int>(class_starts[run_class] != 0) << run_class;
   }
-  run_classes_.set_classes(word, classes);
+  return classes;
 }
 
 void SlotAllocator::index_changed_word(uint64_t word) {

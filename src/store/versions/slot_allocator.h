@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "store/versions/extent_versions.h"
@@ -34,7 +35,14 @@ class SlotAllocator {
   // Claims all of `slots`, or returns the first one that is out of range or not free. Several
   // threads may call it at once. Only is_free() may run until finish_concurrent_claims() has.
   std::optional<Slot> claim_slots_concurrently(std::span<const Slot> slots);
+  // The same for the slot `first_slot` + n of each set bit n of `words`.
+  std::optional<Slot> claim_bitmap_concurrently(uint64_t first_slot,
+                                                std::span<const uint64_t> words);
   void finish_concurrent_claims();
+  // The same in two steps. Several threads may index different parts at once.
+  size_t get_part_count() const;
+  void index_part_concurrently(size_t part_index);
+  void finish_concurrent_indexing();
   void free_slots(std::span<const Slot> slots);
 
  private:
@@ -42,14 +50,17 @@ class SlotAllocator {
   uint64_t find_run(size_t count, bool avoids_longest_class) const;
   // The free slots from `bit` on, up to 64.
   size_t count_free_bits(uint64_t bit) const;
-  void index_word(uint64_t word);
+  RunClassIndex::ClassSet find_classes(uint64_t word) const;
+  void index_word(uint64_t word) { run_classes_.set_classes(word, find_classes(word)); }
   // Updates the index after a change of `word`, which also affects runs that cross its ends.
   void index_changed_word(uint64_t word);
 
   Slot first_slot_;
   uint64_t slot_count_;
   uint64_t free_count_;
-  uint64_t free_word_count_;         // Words whose slots are all free.
+  uint64_t free_word_count_;  // Words whose slots are all free.
+  // The same two counts for each part, between the two steps.
+  std::vector<std::pair<uint64_t, uint64_t>> part_counts_;
   std::vector<uint64_t> free_bits_;  // Ends with a zero word.
   // The classes of the runs that start in each word. Class n has at least 2^n slots.
   RunClassIndex run_classes_;

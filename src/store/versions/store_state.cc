@@ -13,28 +13,31 @@ ReplicaState* StoreState::find_replica(MemberId member_id) {
 }
 
 template <typename ReplicaChange>
-bool StoreState::apply_replica_change(ReplicaChange& change, ReplicaState::Effects effects) {
-  ReplicaState* found = find_replica(change.member_id);
+bool StoreState::apply_replica_change(MemberId member_id, ReplicaChange& change,
+                                      ReplicaState::Effects effects) {
+  ReplicaState* found = find_replica(member_id);
   if (found == nullptr) {
     if (!std::is_same_v<ReplicaChange, change::DefineReplica>) {
       return true;
     }
-    found = &replicas_.try_emplace(change.member_id, change.member_id).first->second;
+    found = &replicas_.try_emplace(member_id, member_id).first->second;
     usage_.replace_part({}, found->get_usage());
   }
   ReplicaState& replica = *found;
   usage_.replace_part(replica.get_usage(), {});
+  buffered_slot_count_ -= replica.get_versions().get_usage().slot_count;
   if constexpr (std::is_same_v<ReplicaChange, change::DeleteReplica>) {
     deleted_versions.push_back({replica.take_versions(effects)});
     deleted_memory_bytes += deleted_versions.back().versions.get_usage().memory_bytes;
-    index_.erase(change.member_id);
-    replicas_.erase(change.member_id);
+    index_.erase(member_id);
+    replicas_.erase(member_id);
     return true;
   } else {
     const bool is_valid = replica.apply_change(change, effects);
     usage_.replace_part({}, replica.get_usage());
+    buffered_slot_count_ += replica.get_versions().get_usage().slot_count;
     if (effects.needs_reclaim) {
-      reclaim_requests.insert(change.member_id);
+      reclaim_requests.insert(member_id);
     }
     return is_valid;
   }
@@ -42,19 +45,32 @@ bool StoreState::apply_replica_change(ReplicaChange& change, ReplicaState::Effec
 
 bool StoreState::apply_change(Change& change, std::vector<Slot>& released_slots,
                               const ReleaseObserver* on_release) {
-  return std::visit(Overloaded{[&](change::SetNodeMetadata& update) {
-                                 usage_.replace_part(
-                                     VersionUsage::make_for_record(node_metadata_.size()),
-                                     VersionUsage::make_for_record(update.metadata.size()));
-                                 node_metadata_ = std::move(update.metadata);
-                                 return true;
-                               },
-                               [](change::Padding& /*padding*/) { return true; },
-                               [&](auto& replica_change) {
-                                 return apply_replica_change(
-                                     replica_change, {released_slots, format_version_, on_release});
-                               }},
-                    change);
+  const ReplicaState::Effects effects{released_slots, format_version_, on_release};
+  return std::visit(
+      Overloaded{[&](change::SetNodeMetadata& update) {
+                   usage_.replace_part(VersionUsage::make_for_record(node_metadata_.size()),
+                                       VersionUsage::make_for_record(update.metadata.size()));
+                   node_metadata_ = std::move(update.metadata);
+                   return true;
+                 },
+                 [](change::Padding& /*padding*/) { return true; },
+                 [&](change::DeleteReplica& deletion) {
+                   pages_.delete_replica(deletion.member_id);
+                   return apply_replica_change(deletion.member_id, deletion, effects);
+                 },
+                 [&](change::ReplacePage& replacement) {
+                   return pages_.apply_change(replacement) &&
+                          (replacement.map.is_deleted ||
+                           apply_replica_change(replacement.map.member_id, replacement, effects));
+                 },
+                 [&](auto& other) {
+                   if constexpr (requires { other.member_id; }) {
+                     return apply_replica_change(other.member_id, other, effects);
+                   } else {
+                     return pages_.apply_change(other);
+                   }
+                 }},
+      change);
 }
 
 bool StoreState::replay_changes(std::span<const std::byte> bytes, ReleaseObserver on_release) {
@@ -80,10 +96,12 @@ void StoreState::drop_term(MemberId member_id, LogIndex start_index) {
   usage_.replace_part(old_usage, replica.get_usage());
 }
 
-void StoreState::merge_shard(StoreState shard) {
+bool StoreState::merge_shard(StoreState shard) {
   node_metadata_ += shard.node_metadata_;
   replicas_.merge(shard.replicas_);
   usage_.replace_part({}, shard.usage_);
+  buffered_slot_count_ += shard.buffered_slot_count_;
+  return pages_.merge_shard(std::move(shard.pages_));
 }
 
 void StoreState::encode_next_image(PassCursor& cursor, Encoder& encoder) const {
@@ -99,7 +117,9 @@ void StoreState::encode_next_image(PassCursor& cursor, Encoder& encoder) const {
   }
   const auto next = replicas_.upper_bound(cursor.member_id);
   if (next == replicas_.end()) {
-    cursor = {.pass_number = cursor.pass_number};
+    if (!pages_.encode_next_image(cursor.member_id, cursor.next_block, encoder)) {
+      cursor = {.pass_number = cursor.pass_number};
+    }
     return;
   }
   encoder.encode(Change(next->second.make_image()));

@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 
+#include "store/versions/page_directory.h"
 #include "store/versions/replica_state.h"
 
 namespace steadydisk {
@@ -16,7 +17,8 @@ namespace steadydisk {
 struct PassCursor {
   uint64_t pass_number = 0;  // Of the current pass, or of the last one if none is active.
   bool is_active = false;
-  MemberId member_id = 0;  // The last replica whose DefineReplica the pass holds.
+  // The last replica whose DefineReplica the pass holds, or a piece of the PageDirectory.
+  MemberId member_id = 0;
   BlockNumber next_block = 0;
 
   STEADYDISK_FIELDS(pass_number, is_active, member_id, next_block)
@@ -44,7 +46,8 @@ class StoreState {
   // See GroupState::drop_term().
   void drop_term(MemberId member_id, LogIndex start_index);
   // Adds the replicas of `shard`, which this state lacks, and its node metadata if it has any.
-  void merge_shard(StoreState shard);
+  // False if their pages conflict.
+  [[nodiscard]] bool merge_shard(StoreState shard);
   // Encodes the piece at `cursor` and advances it. An inactive cursor starts a pass, and the cursor
   // becomes inactive at the end of the pass.
   void encode_next_image(PassCursor& cursor, Encoder& encoder) const;
@@ -59,12 +62,20 @@ class StoreState {
   const std::string& get_node_metadata() const { return node_metadata_; }
   std::map<MemberId, ReplicaState>& get_replicas() { return replicas_; }
   const std::map<MemberId, ReplicaState>& get_replicas() const { return replicas_; }
+  // Without the versions in pages.
   const VersionUsage& get_usage() const { return usage_; }
+  // The part of those slots that the replicas' VersionMaps have.
+  uint64_t get_buffered_slot_count() const { return buffered_slot_count_; }
+  const PageDirectory& get_pages() const { return pages_; }
   // An upper bound on the size of a pass.
   uint64_t get_image_bytes() const {
-    return format_version_ >= kSparseFormatVersion ? usage_.sparse_image_bytes : usage_.image_bytes;
+    return pages_.get_image_bytes() + (format_version_ >= kSparseFormatVersion
+                                           ? usage_.sparse_image_bytes
+                                           : usage_.image_bytes);
   }
-  uint64_t get_memory_bytes() const { return usage_.memory_bytes + deleted_memory_bytes; }
+  uint64_t get_memory_bytes() const {
+    return usage_.memory_bytes + deleted_memory_bytes + pages_.get_memory_bytes();
+  }
 
   // Work that changes leave for the Reclaimer, which consumes it.
   std::set<MemberId> reclaim_requests;
@@ -74,7 +85,8 @@ class StoreState {
  private:
   ReplicaState* find_replica(MemberId member_id);
   template <typename ReplicaChange>
-  bool apply_replica_change(ReplicaChange& change, ReplicaState::Effects effects);
+  bool apply_replica_change(MemberId member_id, ReplicaChange& change,
+                            ReplicaState::Effects effects);
   // Returns false if the replica has no versions from `cursor` on.
   bool encode_next_versions(const VersionMap& versions, PassCursor& cursor, Encoder& encoder) const;
 
@@ -84,6 +96,8 @@ class StoreState {
   // Of the replicas that have had a change. A lookup in `replicas_` has a cache miss at each level.
   absl::btree_map<MemberId, ReplicaState*> index_;
   VersionUsage usage_;
+  uint64_t buffered_slot_count_ = 0;
+  PageDirectory pages_;
 };
 
 }  // namespace steadydisk

@@ -1,0 +1,1 @@
+add_component(store_paging DEPENDS steadydisk_store_persistence)
