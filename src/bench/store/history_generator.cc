@@ -1,9 +1,13 @@
 #include "bench/store/history_generator.h"
 
+#include <limits>
 #include <numeric>
 
 #include "bench/store/store_host.h"
+#include "store/paging/page_area.h"
 #include "store/persistence/checkpoint_format.h"
+#include "store/persistence/log_ring.h"
+#include "store/versions/extent_record.h"
 
 namespace steadydisk::store_bench {
 namespace {
@@ -18,8 +22,79 @@ constexpr LogIndex kIndexesPerDay = 1 << 24;
 // The chances in 256 that a day overwrites a unit. They give 0.87 retained versions for each block.
 constexpr uint8_t kHotOverwriteChance = 102;
 constexpr uint8_t kColdOverwriteChance = 14;
+constexpr size_t kMaxPairsPerPage = 2 * kUnitsPerExtent;
+constexpr uint32_t kBlocksPerMapPage = 8;  // The distance of the generated map pages.
 constexpr size_t kPagesPerWrite = 1024;
 constexpr size_t kMaxWritesInFlight = 4;
+
+// Visits every pair of slots once, in a scattered order.
+class PairSequence {
+ public:
+  explicit PairSequence(const Geometry& geometry)
+      : first_slot_(geometry.first_slot),
+        count_(geometry.slot_count / kBlocksPerUnit),
+        stride_(static_cast<uint64_t>(static_cast<double>(count_) * 0.618034)) {
+    while (std::gcd(stride_, count_) != 1) {
+      ++stride_;
+    }
+  }
+
+  void skip_pairs(uint64_t count) { pair_ = (pair_ + count * stride_) % count_; }
+  Slot allocate_pair() {
+    pair_ += stride_;
+    pair_ -= pair_ >= count_ ? count_ : 0;
+    return first_slot_ + pair_ * kBlocksPerUnit;
+  }
+
+ private:
+  Slot first_slot_;
+  uint64_t count_;
+  uint64_t stride_;
+  uint64_t pair_ = 0;
+};
+
+ExtentImage make_extent_image(uint32_t first_unit, Random& random, PairSequence& pairs,
+                              size_t max_pair_count = std::numeric_limits<size_t>::max()) {
+  static const Checksum checksum = compute_checksum(std::vector(kBlockSize, kConstantDataByte));
+  size_t spare_pair_count = max_pair_count - kUnitsPerExtent;
+  NewestVersions newest;
+  ExtentImage image;
+  for (uint32_t unit = 0; unit < kUnitsPerExtent; ++unit) {
+    const uint8_t chance =
+        (first_unit + unit) % kUnitsPerHotUnit == 0 ? kHotOverwriteChance : kColdOverwriteChance;
+    absl::InlinedVector<StoredVersion, kNightCount + 1> versions;
+    uint64_t bits = random.draw_bits();
+    for (uint64_t day = 0; day <= kNightCount; ++day, bits >>= 8) {
+      if (day == 0 || (static_cast<uint8_t>(bits) < chance && spare_pair_count > 0)) {
+        spare_pair_count -= day == 0 ? 0 : 1;
+        versions.push_back(
+            {day * kIndexesPerDay + first_unit + unit + 1, pairs.allocate_pair(), checksum});
+      }
+    }
+    for (uint32_t block = 0; block < kBlocksPerUnit; ++block) {
+      const uint32_t offset = unit * kBlocksPerUnit + block;
+      for (StoredVersion& version : versions) {
+        if (&version == &versions.back()) {
+          newest.set_run({offset, offset + 1, version});
+        } else {
+          KeyedVersion::make_from_version(offset, version).append_words(image.retained);
+        }
+        ++version.slot;
+      }
+    }
+  }
+  newest.encode_image(0, kBlocksPerExtent, image);
+  return image;
+}
+
+// A function of the page's number in the whole store, so that no file need hold it.
+ExtentRecord make_page(const Geometry& geometry, const StoreShape& shape, uint64_t page_number) {
+  Random random(page_number);
+  PairSequence pairs(geometry);
+  pairs.skip_pairs(page_number * kMaxPairsPerPage);
+  return {make_extent_image(page_number * kUnitsPerExtent % shape.unit_count, random, pairs,
+                            kMaxPairsPerPage)};
+}
 
 class HistoryGenerator {
  public:
@@ -27,28 +102,49 @@ class HistoryGenerator {
       : device_(volume.open_device(host_.get_loop())),
         superblock_(volume.read_superblock()),
         geometry_(superblock_.block_count),
-        pair_count_(geometry_.slot_count / kBlocksPerUnit),
-        pair_stride_(static_cast<uint64_t>(static_cast<double>(pair_count_) * 0.618034)),
-        checksum_(compute_checksum(std::vector(kBlockSize, kConstantDataByte))) {
-    while (std::gcd(pair_stride_, pair_count_) != 1) {
-      ++pair_stride_;
-    }
-  }
+        pairs_(geometry_) {}
 
-  void add_replica(MemberId member_id, uint32_t unit_count) {
+  void add_replica(MemberId member_id) {
     GroupState state{.head = {.position = {1, (kNightCount + 1) * kIndexesPerDay},
                               .snapshot_epoch = kNightCount}};
     for (SnapshotEpoch epoch = 1; epoch <= kNightCount; ++epoch) {
       state.snapshots.push_back({{epoch, epoch + 1}, epoch * kIndexesPerDay});
     }
     add_frame(change::DefineReplica{member_id, member_id, state});
+  }
+
+  void add_versions(MemberId member_id, uint32_t unit_count) {
     for (uint32_t unit = 0; unit < unit_count; unit += kUnitsPerExtent) {
-      add_frame(change::DefineVersions{
-          member_id, {unit * kBlocksPerUnit, kBlocksPerExtent}, make_extent_image(unit)});
+      add_frame(change::DefineVersions{member_id,
+                                       {unit * kBlocksPerUnit, kBlocksPerExtent},
+                                       make_extent_image(unit, random_, pairs_)});
     }
   }
 
+  void add_pages(MemberId member_id, const StoreShape& shape) {
+    const uint32_t page_count = shape.unit_count / kUnitsPerExtent;
+    change::DefinePages pages{{member_id, member_id}};
+    for (uint32_t number = 0; number < page_count; ++number) {
+      const uint32_t page_number = (member_id - 1) * page_count + number;
+      const ExtentVersions extent = *load_extent_record(make_page(geometry_, shape, page_number));
+      PageDescriptor descriptor = describe_page(extent, encode_extent(&extent));
+      const auto block_count = static_cast<uint32_t>(count_page_blocks(descriptor.size_bytes));
+      STEADYDISK_CHECK(block_count <= kBlocksPerMapPage);
+      descriptor.blocks = {{1 + page_number * kBlocksPerMapPage, block_count}};
+      pages.pages.push_back({static_cast<uint16_t>(number), std::move(descriptor)});
+      paged_slots_.insert_slots(list_extent_slots(extent));
+    }
+    add_frame(pages);
+    superblock_.format_version = kPagedMapVersion;
+    superblock_.log_split_position = 0;
+  }
+
   void finish_log() {
+    for (size_t number = 0; number < paged_slots_.get_chunk_end(); ++number) {
+      const std::span<const uint64_t> words = paged_slots_.get_chunk_words(number);
+      add_frame(
+          change::DefinePagedSlots{static_cast<uint16_t>(number), {words.begin(), words.end()}});
+    }
     write_pages(bytes_.size());
     ++superblock_.write_count;
     for (uint64_t copy = 0; copy < kSuperblockCopyCount; ++copy) {
@@ -60,42 +156,6 @@ class HistoryGenerator {
   }
 
  private:
-  ExtentImage make_extent_image(uint32_t first_unit) {
-    NewestVersions newest;
-    ExtentImage image;
-    for (uint32_t unit = 0; unit < kUnitsPerExtent; ++unit) {
-      const uint8_t chance =
-          (first_unit + unit) % kUnitsPerHotUnit == 0 ? kHotOverwriteChance : kColdOverwriteChance;
-      absl::InlinedVector<StoredVersion, kNightCount + 1> versions;
-      uint64_t bits = random_.draw_bits();
-      for (uint64_t day = 0; day <= kNightCount; ++day, bits >>= 8) {
-        if (day == 0 || static_cast<uint8_t>(bits) < chance) {
-          versions.push_back(
-              {day * kIndexesPerDay + first_unit + unit + 1, allocate_pair(), checksum_});
-        }
-      }
-      for (uint32_t block = 0; block < kBlocksPerUnit; ++block) {
-        const uint32_t offset = unit * kBlocksPerUnit + block;
-        for (StoredVersion& version : versions) {
-          if (&version == &versions.back()) {
-            newest.set_run({offset, offset + 1, version});
-          } else {
-            KeyedVersion::make_from_version(offset, version).append_words(image.retained);
-          }
-          ++version.slot;
-        }
-      }
-    }
-    newest.encode_image(0, kBlocksPerExtent, image);
-    return image;
-  }
-
-  Slot allocate_pair() {
-    pair_ += pair_stride_;
-    pair_ -= pair_ >= pair_count_ ? pair_count_ : 0;
-    return geometry_.first_slot + pair_ * kBlocksPerUnit;
-  }
-
   void add_frame(const Change& change) {
     const size_t start = bytes_.size();
     Encoder encoder(bytes_);
@@ -137,10 +197,8 @@ class HistoryGenerator {
   Superblock superblock_;
   const Geometry geometry_;
   Random random_{1};
-  const uint64_t pair_count_;
-  uint64_t pair_stride_;
-  uint64_t pair_ = 0;
-  const Checksum checksum_;
+  PairSequence pairs_;
+  SlotBitmap paged_slots_;
   std::vector<std::byte> bytes_;
   size_t in_flight_count_ = 0;
 };
@@ -156,12 +214,26 @@ StoreShape make_history_shape(uint64_t capacity_bytes) {
   return {replica_count, extent_count * kUnitsPerExtent, /*has_constant_data=*/true};
 }
 
-void generate_history(const MetadataVolume& volume, const StoreShape& shape) {
+void generate_history(const MetadataVolume& volume, const StoreShape& shape, bool is_paged) {
   HistoryGenerator generator(volume);
   for (MemberId member_id = 1; member_id <= shape.replica_count; ++member_id) {
-    generator.add_replica(member_id, shape.unit_count);
+    generator.add_replica(member_id);
+    is_paged ? generator.add_pages(member_id, shape)
+             : generator.add_versions(member_id, shape.unit_count);
   }
   generator.finish_log();
+}
+
+void read_generated_page(const Geometry& geometry, const StoreShape& shape, uint64_t first_block,
+                         std::span<std::byte> destination) {
+  const BlockRing& area = geometry.checkpoint_log;
+  const uint64_t offset = first_block - area.first_block - LogRing::count_split_blocks(area);
+  STEADYDISK_CHECK(offset % kBlocksPerMapPage == 0, "first_block={}", first_block);
+  const ExtentVersions extent =
+      *load_extent_record(make_page(geometry, shape, offset / kBlocksPerMapPage));
+  const std::vector<std::byte> bytes = encode_extent(&extent);
+  STEADYDISK_CHECK(bytes.size() <= destination.size(), "first_block={}", first_block);
+  std::ranges::copy(bytes, destination.begin());
 }
 
 }  // namespace steadydisk::store_bench

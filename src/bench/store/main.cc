@@ -15,7 +15,7 @@ int main(int argc, char** argv) {
   CLI::App app("Measures one block store without the rest of a cluster.");
   app.option_defaults()->always_capture_default();
   app.require_subcommand(1)->fallthrough();
-  app.add_option("--capacity", capacity, "The device size, from 64MiB (metadata: 6GiB) to 8TiB")
+  app.add_option("--capacity", capacity, "The device size, from 64MiB (metadata: 6GiB) to 15TiB")
       ->required();
   app.add_option("--directory", options.directory, "Where the device's file is created")
       ->check(CLI::ExistingDirectory);
@@ -32,8 +32,24 @@ int main(int argc, char** argv) {
       ->add_option("--overwrites", aging.overwrite_count,
                    "How often the capacity is overwritten first")
       ->check(CLI::NonNegativeNumber);
-  app.add_subcommand(
+  CLI::App* metadata = app.add_subcommand(
       "metadata", "Memory, restart time and latency of a large store, over a device without data");
+  metadata->add_option("--keep", options.kept_file_prefix,
+                       "A path prefix for the aged stores. Later runs need the same other options");
+  PagedMapOptions paged_map;
+  CLI::Option* paged =
+      metadata->add_flag("--paged")->description("Converts the store to the paged block map");
+  metadata->add_option("--cache", paged_map.max_cache_bytes, "The size of the map pages' cache")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
+      ->needs(paged);
+  metadata
+      ->add_option("--buffered-versions", paged_map.buffer_slot_count,
+                   "The versions outside map pages at which flushes start")
+      ->needs(paged);
+  metadata
+      ->add_flag("--generated-pages", options.has_generated_pages,
+                 "Computes the first map pages instead of converting and storing them")
+      ->needs(paged);
   CLI11_PARSE(app, argc, argv);
 
   const Result<> result = parse_device_profile(profile).and_then([&](DeviceProfile parsed) {
@@ -41,8 +57,8 @@ int main(int argc, char** argv) {
     return parse_size(capacity).and_then([&](uint64_t size) -> Result<> {
       options.capacity_bytes = size;
       const uint64_t min_size = *traffic ? uint64_t{64} << 20 : uint64_t{6} << 30;
-      if (size < min_size || size > uint64_t{8} << 40) {
-        return make_error(ErrorCode::kInvalidArgument, "--capacity={} is not from {} to 8TiB",
+      if (size < min_size || size > uint64_t{15} << 40) {
+        return make_error(ErrorCode::kInvalidArgument, "--capacity={} is not from {} to 15TiB",
                           capacity, format_size(min_size));
       }
       return {};
@@ -51,6 +67,9 @@ int main(int argc, char** argv) {
   if (!result) {
     fmt::print(stderr, "{}\n", result.error().message);
     return 1;
+  }
+  if (*paged) {
+    options.paged_map = paged_map;
   }
   options.phase_duration =
       std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));

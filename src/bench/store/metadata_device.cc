@@ -6,6 +6,7 @@
 
 #include "bench/store/store_host.h"
 #include "bench/store/store_load.h"
+#include "store/persistence/log_ring.h"
 #include "uring/file_device.h"
 
 namespace steadydisk::store_bench {
@@ -24,6 +25,16 @@ class MetadataVolume::OpenDevice final : public Device {
     if (offset < volume_.memory_.size()) {
       std::memcpy(destination.data(), &volume_.memory_[offset], destination.size());
     } else if (offset < log_device_->get_size()) {
+      if (volume_.hole_reader_) {
+        on_done = [&volume = volume_, offset, destination,
+                   report = std::move(on_done)](Result<> result) mutable {
+          const std::span<std::byte> start = destination.get_bytes().first(16);
+          if (std::ranges::count(start, std::byte{0}) == std::ssize(start)) {
+            volume.hole_reader_(offset / kBlockSize, destination.get_bytes());
+          }
+          report(std::move(result));
+        };
+      }
       log_device_->read(offset, std::move(destination), std::move(on_done));
       return;
     } else {
@@ -57,17 +68,17 @@ class MetadataVolume::OpenDevice final : public Device {
   std::unique_ptr<Device> log_device_;
 };
 
-MetadataVolume::MetadataVolume(const std::filesystem::path& directory, uint64_t size_bytes)
-    : block_count_(size_bytes / kBlockSize),
-      geometry_(block_count_),
-      log_file_(open(directory.c_str(), O_TMPFILE | O_RDWR, 0600)) {
+MetadataVolume::MetadataVolume(const std::filesystem::path& path, uint64_t size_bytes)
+    : block_count_(size_bytes / kBlockSize), geometry_(block_count_) {
+  const bool is_temporary = std::filesystem::is_directory(path);
+  log_file_ =
+      FileDescriptor(open(path.c_str(), O_RDWR | (is_temporary ? O_TMPFILE : O_CREAT), 0600));
   const size_t memory_bytes = geometry_.checkpoint_log.first_block * kBlockSize;
-  void* memory =
-      mmap(nullptr, memory_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  void* memory = mmap(nullptr, memory_bytes, PROT_READ | PROT_WRITE,
+                      MAP_SHARED | (is_temporary ? MAP_ANONYMOUS : 0), log_file_.get(), 0);
   if (!log_file_.is_valid() || memory == MAP_FAILED ||
       ftruncate(log_file_.get(), int64_t{geometry_.first_slot} * kBlockSize) != 0) {
-    unwrap_result<void>(
-        make_system_error(errno, "create a metadata volume in", directory.string()));
+    unwrap_result<void>(make_system_error(errno, "create a metadata volume in", path.string()));
   }
   memory_ = {static_cast<std::byte*>(memory), memory_bytes};
 }
@@ -76,6 +87,24 @@ MetadataVolume::~MetadataVolume() { munmap(memory_.data(), memory_.size()); }
 
 Superblock MetadataVolume::read_superblock() const {
   return unwrap_result(decode_superblock(memory_.first(kBlockSize)));
+}
+
+void MetadataVolume::discard_released_log(const Superblock& earlier) const {
+  const Superblock current = read_superblock();
+  const LogRing ring(earlier);
+  // A small ring may already be reusing those blocks, and a split gives them to map pages.
+  if (current.log_split_position != earlier.log_split_position ||
+      current.log_end - earlier.log_start > ring.get_block_count() / 8 * 7) {
+    return;
+  }
+  for (uint64_t position = earlier.log_start; position < current.log_start;) {
+    const uint64_t count =
+        std::min(ring.count_adjacent_blocks(position), current.log_start - position);
+    fallocate(log_file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+              static_cast<off_t>(ring.get_block(position) * kBlockSize),
+              static_cast<off_t>(count * kBlockSize));
+    position += count;
+  }
 }
 
 std::unique_ptr<Device> MetadataVolume::open_device(UringEventLoop& loop) const {

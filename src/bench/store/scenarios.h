@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
+#include <string>
 
 #include "bench/store/store_load.h"
 #include "io/profiled_device.h"
@@ -14,6 +16,13 @@ struct StoreBenchmarkOptions {
   DeviceProfile profile = DeviceProfile::kNvme;
   double requests_per_second = kNodeRequestsPerSecond;
   Duration phase_duration = 10s;
+  // The rest is only for the metadata scenario.
+  // Keeps the aged store here, with its capacity appended to the name, for later runs to measure.
+  std::optional<std::string> kept_file_prefix;
+  std::optional<PagedMapOptions> paged_map;
+  // The store starts paged, and each read of a generated page computes it. The file then needs no
+  // space for those, but the latencies include that time.
+  bool has_generated_pages = false;
 };
 
 struct AgingOptions {

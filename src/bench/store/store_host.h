@@ -29,7 +29,8 @@ class StoreHost {
   BlockStore& get_store() { return *store_; }
 
   // Returns once the store is recovered or formatted.
-  void open_store(std::unique_ptr<Device> device, DeviceProfile profile, PacingMode pacing_mode);
+  void open_store(std::unique_ptr<Device> device, DeviceProfile profile, PacingMode pacing_mode,
+                  std::optional<PagedMapOptions> paged_map = std::nullopt);
 
  private:
   std::unique_ptr<UringEventLoop> loop_;
