@@ -48,10 +48,14 @@ The storm phase lasts 12 s here, so its ratio to idle is not the benchmark's.
 - Without the stop on slow operations, the same variant had 1.78 times idle instead of 1.53, and was no faster.
 - Steps lose rate while they wait for an idle thread, so a set point of 0.95 settled at 84 to 88%.
 
-The product has 64 KiB, eight reads, a set point of 0.93, a stop at two, an initial rate of 200 MB/s, and the old budget, which protects slower
-devices. At 0.95, a thread that requests alone kept 95% busy did not return to the floor. **That combination has not run in a full storm,**
+The product has 64 KiB, eight reads, a set point of 0.93, a stop at two, an initial rate of 200 MB/s, and a budget of one
+[actual step](terabyte-benchmark.md#results), which is 1× to 2×. At 0.95, a thread that requests alone kept 95% busy did not return to the floor. **That combination has not run in a full storm,**
 and single runs do not separate each change's gain. On five nodes at 14,000 IOPS on Zen 4, with a set point of 0.95, it held the threads
 at 84 to 96%, and rebuilt 59 MB/s for each survivor, with a write p99 of 1.63 ms against 0.96 idle.
+
+With bursts from 15,000 to 45,000 IOPS during a rebuild on five nodes, 0.4.0 had 7,000 late writes per million and a longest of 15.7 ms, and
+the product none and 9.8 ms, in one run each. An earlier run of the product, beside other tests, queued for up to 12 s, also after the rebuild had
+ended. The gateways attributed that to their own stalls, and it was not explained.
 
 ## Targets and the tail
 

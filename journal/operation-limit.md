@@ -32,6 +32,9 @@ In virtual time, with 3,000 operations a second in slices of 100 ms, 500 of them
 
 With `fiora`'s stalls and no throttle, the same steps got 71 MB/s, or 17,000 operations a second.
 
+On four loop devices that a cgroup limited to 3,000 reads a second, with 1,000 IOPS of guests, four runs had a read p99 of 1.6, 1.5, 1.7 and
+1.5 ms in the rebuild, and 1.7, 1.3, 0.8 and 0.7 ms idle. They rebuilt 29 to 32 MB/s in all.
+
 ## Open
 
 - Each probe above a real limit delays requests for up to 20 ms, once a minute in the end.

@@ -46,7 +46,7 @@ ClusterShape make_shape(const BenchOptions& options) {
   shape.disk_bytes = shape.sparse_extent_count * kLoadedBytesPerExtent;
   // The load stays at its full rate down to a hundredth of the size.
   shape.iops = 12'000 * std::min(1.0, std::pow(100 * options.scale, 2));
-  // Metadata and the load's data, as measured.
+  // An estimate of the metadata and the load's data.
   shape.sparse_store_bytes = shape.capacity_bytes / 50;
   return shape;
 }

@@ -143,6 +143,8 @@ void FeedbackController::finish_window(Instant now) {
   } else {
     reason_ = LimitReason::kForegroundLatency;
   }
+  step_duration_ =
+      std::clamp(window_.max_step_duration, min_step_duration_, 2 * min_step_duration_);
   window_ = {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -24,16 +25,21 @@ class FeedbackController {
   };
 
   // The rate needs no maximum, because it rises only while it is used. `step_duration` is the time
-  // for which one step occupies the device.
+  // for which one step of contiguous data occupies the device.
   FeedbackController(double min_rate, double initial_rate, Duration step_duration)
       : min_rate_(min_rate),
         initial_rate_(initial_rate),
+        min_step_duration_(step_duration),
         step_duration_(step_duration),
         rate_(initial_rate) {}
 
   void record_sample(const Sample& sample);
   // Background work has used `cost_bytes` of the rate. A negative value is a refund.
   void record_usage(double cost_bytes) { window_.used_bytes += cost_bytes; }
+  // A step of scattered data takes longer. A cost byte stands for 1 ns of the device.
+  void record_step_cost(size_t cost_bytes) {
+    window_.max_step_duration = std::max<Duration>(window_.max_step_duration, cost_bytes * 1ns);
+  }
   double get_rate() const { return rate_; }
   // Multiplies the delay budget.
   void set_budget_factor(int factor) { budget_factor_ = factor; }
@@ -61,6 +67,7 @@ class FeedbackController {
     uint32_t overlapping_slow_count = 0;
     uint32_t above_median_count = 0;  // Of the overlapping ones, and by a margin.
     double used_bytes = 0;
+    Duration max_step_duration{};
   };
 
   Duration get_delay_budget(const Baseline& baseline) const;
@@ -70,7 +77,8 @@ class FeedbackController {
 
   double min_rate_;
   double initial_rate_;
-  Duration step_duration_;
+  Duration min_step_duration_;
+  Duration step_duration_;  // The longest of the previous window.
   double rate_;
   int budget_factor_ = 1;
   uint32_t consecutive_slow_count_ = 0;

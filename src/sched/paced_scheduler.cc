@@ -473,6 +473,7 @@ void PacedScheduler::charge_shared_limit(size_t class_index, size_t old_cost, si
   if (is_rate_limited(now)) {
     const double added_bytes = static_cast<double>(new_cost) - static_cast<double>(old_cost);
     device_controller_.record_usage(added_bytes);
+    device_controller_.record_step_cost(new_cost);
     thread_controller_.record_usage(added_bytes);
     shared_bucket_.charge_cost(old_cost, new_cost, get_rate(), now);
     if (class_index == kBackupIndex) {

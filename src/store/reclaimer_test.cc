@@ -77,7 +77,7 @@ TEST_F(ReclaimerTest, BacklogEstimatesWhatADeletionFrees) {
   ASSERT_TRUE(world.run_until([&] { return get_backlog_slots() > 0; }));
   ASSERT_TRUE(world.run_until([&] {
     const uint64_t unneeded_count = get_retained_slots() - kBlockCount;
-    EXPECT_NEAR(get_backlog_slots(), unneeded_count, kBlockCount / 32);
+    EXPECT_NEAR(get_backlog_slots(), unneeded_count, kBlockCount / 32.0);
     return unneeded_count == 0;
   }));
   world.run_for(1s);
