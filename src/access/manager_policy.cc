@@ -1,5 +1,9 @@
 #include "access/manager_policy.h"
 
+#include <algorithm>
+
+#include "control/shard_registration.h"
+
 namespace steadydisk {
 namespace {
 
@@ -38,7 +42,9 @@ bool is_permitted(const PeerIdentity& peer, const proto::ToManager& message,
                   const SharingQuery& is_shared) {
   switch (message.body_case()) {
     case proto::ToManager::kRegisterNode:
-      return peer.role == PeerRole::kNode && peer.name == message.register_node().name();
+      return peer.role == PeerRole::kNode &&
+             std::ranges::all_of(list_shard_registrations(message.register_node()),
+                                 [&](const auto* shard) { return shard->name() == peer.name; });
     case proto::ToManager::kRegisterGateway:
       return peer.role == PeerRole::kGateway && peer.name == message.register_gateway().name();
     // These concern only the process that has registered on the connection.

@@ -12,6 +12,7 @@ namespace steadydisk::bench {
 
 void run_storm(Report& report, const BenchOptions& options);
 void run_rough(Report& report, const BenchOptions& options);
+void run_dense(Report& report, const BenchOptions& options);
 void run_storm_disk(Report& report, const BenchOptions& options);
 void run_failover(Report& report, const BenchOptions& options);
 void run_snapshots(Report& report, const BenchOptions& options);
@@ -49,6 +50,7 @@ inline constexpr std::array<Scenario, 27> kScenarios = {{
     {"storm", "Lose a node, snapshot every disk and delete the older snapshots", run_storm, true},
     {"rough", "The storm with packet loss, pauses, black holes, stalls and discards", run_rough,
      false},
+    {"dense", "The storm on 5 hosts with 3 shards each, at 90,000 IOPS", run_dense, false},
     {"storm-disk", "The storm on the real disk, with 6 nodes", run_storm_disk, true},
     {"failover", "The longest write when a node dies, pauses or hangs", run_failover, false},
     {"snapshots", "The cost of one snapshot, and of 1,000", run_snapshots, false},

@@ -153,6 +153,27 @@ void run_storm(Report& report, const BenchOptions& options) {
   add_p5_targets(report, "quiet");
 }
 
+void run_dense(Report& report, const BenchOptions& options) {
+  constexpr uint32_t kShardCount = 3;
+  // Another program may be release 0.4.0, which has no shards.
+  const ClusterShape shape{
+      .node_count = 5,
+      .shard_count = options.shard_count.value_or(options.program_path ? 1 : kShardCount),
+      .capacity_bytes = 12 * kGiB,
+      .device_profile = "none",
+      .disk_count = 180,
+      .disk_bytes = 32 * kMiB,
+      .iops = 90'000};
+  ClusterRun run(report, options, scale_shape(shape, options));
+  run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
+  measure_storm(report, options, run, SIGSTOP);
+
+  report.add_target("storm_write_p99_ms", report.get_phase("storm").writes.p99, Bound::kAtMost,
+                    1.5);
+  add_late_write_targets(report, 10);
+  add_p5_targets(report, "idle");
+}
+
 void run_storm_disk(Report& report, const BenchOptions& options) {
   ClusterRun run(report, options, scale_shape(make_peer_shape(), options));
   run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());

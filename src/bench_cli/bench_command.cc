@@ -190,6 +190,10 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
                     "TCP's algorithm (default: the kernel's)")
         ->type_name("NAME");
   }
+  if (scenario.run == bench::run_dense) {
+    command.add_option("--shards", options.shard_count,
+                       "Of each node (default: 3, or 1 with --program)");
+  }
   if (scenario.run == bench::run_overload) {
     command
         .add_option("--peak-iops", options.reference_peak_iops,

@@ -3,6 +3,8 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <set>
+#include <string_view>
 
 #include "catalog/catalog.pb.h"
 
@@ -14,15 +16,15 @@ namespace steadydisk {
 inline bool may_silent_nodes_hold(
     const proto::ClusterRecord& cluster, int copy_count,
     absl::FunctionRef<const proto::NodeRecord&(uint32_t /*node_id*/)> get_node) {
-  int silent_count = 0;
+  std::set<std::string_view> silent_names;  // The shards of a node count once.
   bool is_any_store_known = false;
   for (const uint32_t id : cluster.silent_node_ids()) {
     if (const proto::NodeRecord& node = get_node(id); !node.is_replaced()) {
-      ++silent_count;
+      silent_names.insert(node.name());
       is_any_store_known |= node.store_id() != 0;
     }
   }
-  return silent_count >= copy_count && is_any_store_known;
+  return std::ssize(silent_names) >= copy_count && is_any_store_known;
 }
 
 }  // namespace steadydisk

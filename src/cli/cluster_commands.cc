@@ -116,6 +116,7 @@ void add_cluster_commands(CLI::App& app, CommandContext& context) {
   up.add_option("--nodes", options.node_count, "Default: 6");
   up.add_option("--nodes-per-host", options.nodes_per_host,
                 "Consecutive nodes that share a host label. Default: 1");
+  up.add_option("--shards", options.shard_count, "Of each node. Default: 1");
   up.add_option("--racks", options.rack_count,
                 "Rack labels, which the hosts get in turn. Default: none");
   up.add_option("--gateways", options.gateway_count, "Default: 1");

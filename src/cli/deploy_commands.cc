@@ -5,6 +5,7 @@
 #include "cli/unit_options.h"
 #include "deploy/deployment.h"
 #include "deploy/device_format.h"
+#include "store/store_size.h"
 
 namespace steadydisk {
 namespace {
@@ -87,19 +88,31 @@ Result<> run_join_worker(const CommandContext& context, const DeployArguments& a
 }
 
 Result<> run_format(const CommandContext& context, const DeployArguments& arguments) {
-  return format_device(arguments.path, arguments.format).map([&](const FormattedSize& size) {
+  return format_device(arguments.path, arguments.format).map([&](const FormattedDevice& device) {
+    const char* action = arguments.format.is_extension ? "extended" : "formatted";
     if (context.is_json) {
-      print_json({{"formatted", arguments.path},
-                  {"size_bytes", size.store_bytes},
-                  {"unused_bytes", size.unused_bytes}});
+      print_json({{action, arguments.path},
+                  {"size_bytes", device.store_bytes},
+                  {"unused_bytes", device.unused_bytes},
+                  {"shard_count", device.shard_count}});
       return;
     }
-    fmt::print("formatted {} with {}\n", arguments.path, format_size(size.store_bytes));
-    if (size.unused_bytes > 0) {
+    if (arguments.format.is_extension) {
+      fmt::print("extended {} from {} to {} shards, with {} in all\n", arguments.path,
+                 device.former_shard_count, device.shard_count, format_size(device.store_bytes));
+    } else {
+      fmt::print("formatted {} with {}{}\n", arguments.path, format_size(device.store_bytes),
+                 device.shard_count == 1 ? "" : fmt::format(" in {} shards", device.shard_count));
+    }
+    if (device.shard_count > 1) {
       fmt::print(
-          "the remaining {} are unused: to use them, partition the device and run one node on each "
-          "partition\n",
-          format_size(size.unused_bytes));
+          "shard N listens on the node's port plus {} * N, and needs a cluster that is finalized "
+          "at version {}\n",
+          kShardPortInterval, kShardVersion);
+    }
+    if (device.unused_bytes >= kMinStoreBytes) {
+      fmt::print("the remaining {} are unused: `steadydisk format --extend` adds shards there\n",
+                 format_size(device.unused_bytes));
     }
   });
 }
@@ -172,10 +185,18 @@ void add_deploy_commands(CLI::App& app, CommandContext& context) {
       ->check(make_name_validator());
   CLI::Option* size = add_size_option(*format, "--size", arguments->format.size_bytes,
                                       "Create PATH as a file of this size");
+  CLI::Option* erase = format
+                           ->add_flag("--erase", arguments->format.is_erase_permitted,
+                                      "Destroy the data that PATH holds")
+                           ->excludes(size);
   format
-      ->add_flag("--erase", arguments->format.is_erase_permitted,
-                 "Destroy the data that PATH holds")
-      ->excludes(size);
+      ->add_option("--shards", arguments->format.shard_count,
+                   "Shards to create. Default: 2 from 1TiB on, and none above 8TiB")
+      ->check(CLI::Range(uint32_t{1}, kMaxShardCount));
+  format
+      ->add_flag("--extend", arguments->format.is_extension,
+                 "Keep the data of PATH, and add shards in its unused space")
+      ->excludes(size, erase);
 }
 
 }  // namespace steadydisk

@@ -14,6 +14,7 @@ constexpr int kPollsPerProgressLine = 10;
 
 struct NodeArguments {
   std::vector<std::string> names;
+  std::string name;
   std::string host;
   std::string rack;
   Duration duration = 1h;
@@ -70,6 +71,27 @@ Result<> run_list(const CommandContext& context, const NodeArguments& /*argument
     } else {
       print_table(make_node_rows(status));
     }
+  });
+}
+
+Result<> run_show(const CommandContext& context, const NodeArguments& arguments) {
+  return context.fetch_status().and_then([&](const proto::ClusterStatus& status) -> Result<> {
+    const auto found = std::ranges::find(status.nodes(), arguments.name, &proto::NodeInfo::name);
+    if (found == status.nodes().end()) {
+      return make_error(ErrorCode::kNotFound, "node '{}' does not exist", arguments.name);
+    }
+    proto::NodeInfo node = *found;
+    if (node.shards().empty()) {  // The status omits a single shard.
+      *node.add_shards() = *found;
+      node.set_shard_count(1);
+    }
+    if (context.is_json) {
+      print_json(convert_to_json(node));
+    } else {
+      fmt::print("{}\n{}", format_table(make_node_detail_rows(node)),
+                 format_table(make_shard_rows(node)));
+    }
+    return {};
   });
 }
 
@@ -166,6 +188,11 @@ void add_node_commands(CLI::App& group, CommandContext& context) {
   const auto add_command = context.bind_command_group(group, arguments);
 
   add_command("list", "List the nodes", run_list).footer("");
+  add_command("show", "Show a node's device, state and shards", run_show)
+      .footer("")
+      ->add_option("NAME", arguments->name)
+      ->required()
+      ->check(make_name_validator());
   CLI::App& drain =
       add_command("drain", "Move every copy off nodes", run_on_selected_nodes<run_drain>);
   CLI::App& maintenance =

@@ -17,5 +17,8 @@ void sort_by_name(google::protobuf::RepeatedPtrField<Info>& entries) {
 }
 
 std::vector<TableRow> make_node_rows(const proto::ClusterStatus& status);
+// For `node show`.
+std::vector<TableRow> make_node_detail_rows(const proto::NodeInfo& node);
+std::vector<TableRow> make_shard_rows(const proto::NodeInfo& node);
 
 }  // namespace steadydisk

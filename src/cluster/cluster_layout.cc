@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/random.h"
+#include "base/shard_limits.h"
 #include "cluster/program_paths.h"
 #include "cluster/socket_probe.h"
 #include "io/profiled_device.h"
@@ -16,9 +17,10 @@
 namespace steadydisk {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterManifest, version, host, first_port, node_count,
-                                   nodes_per_host, rack_count, gateway_count, manager_count,
-                                   worker_count, capacity_bytes, device_profile, has_tls,
-                                   is_encrypted, node_settings, gateway_settings, manager_settings)
+                                   nodes_per_host, shard_count, rack_count, gateway_count,
+                                   manager_count, worker_count, capacity_bytes, device_profile,
+                                   has_tls, is_encrypted, node_settings, gateway_settings,
+                                   manager_settings)
 
 namespace {
 
@@ -27,6 +29,7 @@ constexpr uint32_t kMaxProcessCountPerRole = 1000;
 // Ports lie below Linux's ephemeral range, which begins at 32768.
 constexpr uint32_t kMinFirstPort = 10000;
 constexpr uint32_t kMaxFirstPort = 30000;
+static_assert(kMaxProcessCountPerRole <= kShardPortInterval, "the ports of shards would collide");
 constexpr uint32_t kEtcdPortCount = 2;
 constexpr int kMaxAddressAttemptCount = 50;
 
@@ -35,6 +38,7 @@ template <typename Visitor>
 void visit_shape(const ClusterOptions& options, ClusterManifest& manifest, Visitor visit) {
   visit("--nodes", options.node_count, manifest.node_count);
   visit("--nodes-per-host", options.nodes_per_host, manifest.nodes_per_host);
+  visit("--shards", options.shard_count, manifest.shard_count);
   visit("--racks", options.rack_count, manifest.rack_count);
   visit("--gateways", options.gateway_count, manifest.gateway_count);
   visit("--managers", options.manager_count, manifest.manager_count);
@@ -55,10 +59,11 @@ void merge_settings(const ClusterOptions& options, ClusterManifest& manifest) {
   merge(options.manager_settings, manifest.manager_settings);
 }
 
-Result<> check_count(std::string_view flag, uint32_t count, uint32_t minimum) {
-  if (count < minimum || count > kMaxProcessCountPerRole) {
+Result<> check_count(std::string_view flag, uint32_t count, uint32_t minimum,
+                     uint32_t maximum = kMaxProcessCountPerRole) {
+  if (count < minimum || count > maximum) {
     return make_error(ErrorCode::kInvalidArgument, "{} is {}, but must be from {} to {}", flag,
-                      count, minimum, kMaxProcessCountPerRole);
+                      count, minimum, maximum);
   }
   return {};
 }
@@ -78,6 +83,7 @@ Result<> check_host_count(const ClusterManifest& manifest) {
 Result<> check_manifest(const ClusterManifest& manifest) {
   return check_count("--nodes", manifest.node_count, kMinNodeCount)
       .and_then([&] { return check_count("--nodes-per-host", manifest.nodes_per_host, 1); })
+      .and_then([&] { return check_count("--shards", manifest.shard_count, 1, kMaxShardCount); })
       .and_then([&] { return check_host_count(manifest); })
       .and_then([&] { return check_count("--gateways", manifest.gateway_count, 1); })
       .and_then([&] { return check_count("--managers", manifest.manager_count, 1); })
@@ -124,6 +130,7 @@ Result<ClusterLayout> ClusterLayout::load_layout(const std::filesystem::path& di
     }
     // The manifests of earlier releases lack these keys.
     json.emplace("nodes_per_host", layout.manifest_.nodes_per_host);
+    json.emplace("shard_count", layout.manifest_.shard_count);
     json.emplace("rack_count", layout.manifest_.rack_count);
     json.emplace("worker_count", options.worker_count.value_or(is_starting ? 1 : 0));
     json.emplace("is_encrypted", false);
@@ -159,10 +166,12 @@ Result<> ClusterLayout::choose_addresses() {
     manifest_.host = hosts_ ? hosts_->default_address : manifest_.host;
     manifest_.first_port = kMinFirstPort + random.draw_below(kMaxFirstPort - kMinFirstPort);
     uint32_t free_port_count = 0;
-    while (free_port_count < port_count && can_bind(format_address(free_port_count))) {
+    while (free_port_count < port_count * manifest_.shard_count &&
+           can_bind(format_address(free_port_count % port_count +
+                                   free_port_count / port_count * kShardPortInterval))) {
       ++free_port_count;
     }
-    if (free_port_count == port_count) {
+    if (free_port_count == port_count * manifest_.shard_count) {
       return {};
     }
   }

@@ -31,6 +31,7 @@ struct ClusterManifest {
   uint16_t first_port = 0;
   uint32_t node_count = 6;
   uint32_t nodes_per_host = 1;
+  uint32_t shard_count = 1;
   uint32_t rack_count = 0;
   uint32_t gateway_count = 1;
   uint32_t manager_count = 1;

@@ -27,6 +27,7 @@ struct ClusterHosts {
 struct ClusterOptions {
   std::optional<uint32_t> node_count;         // Default 6.
   std::optional<uint32_t> nodes_per_host;     // Default 1.
+  std::optional<uint32_t> shard_count;        // Of each node. Default 1.
   std::optional<uint32_t> rack_count;         // Default 0, for no rack labels.
   std::optional<uint32_t> gateway_count;      // Default 1.
   std::optional<uint32_t> manager_count;      // Default 1.

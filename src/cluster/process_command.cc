@@ -63,6 +63,9 @@ toml::table make_daemon_config(const ClusterLayout& layout, ProcessId id) {
     table.insert("rack", fmt::format("rack-{}", host_index % manifest.rack_count));
   }
   table.insert("capacity", static_cast<int64_t>(manifest.capacity_bytes));
+  if (manifest.shard_count > 1) {  // The previous release refuses the key.
+    table.insert("shards", manifest.shard_count);
+  }
   table.insert("device_profile", manifest.device_profile);
   table.insert("slow_device",
                manifest.device_profile == "fiora" && id.index % kSlowNodeInterval == 1);

@@ -1,10 +1,12 @@
 #include "daemon/node_daemon.h"
 
+#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include <map>
 #include <optional>
 
+#include "base/shard_limits.h"
 #include "config/label.h"
 #include "config/units.h"
 #include "daemon/fault_signal_listener.h"
@@ -12,8 +14,10 @@
 #include "daemon/huge_page_heap.h"
 #include "io/profiled_device.h"
 #include "node/node.h"
+#include "posix/device_serial.h"
 #include "posix/files.h"
 #include "posix/process_memory.h"
+#include "posix/processor_count.h"
 #include "uring/file_device.h"
 
 namespace steadydisk {
@@ -79,6 +83,12 @@ std::string get_store_path(const NodeDaemon& config) {
                                     : std::filesystem::path(config.device_path);
 }
 
+// The manager takes only UTF-8 of at most 255 bytes. A path keeps its end.
+std::string make_printable_label(const std::string& text) {
+  const std::string label = absl::CHexEscape(text);
+  return label.substr(label.size() - std::min<size_t>(label.size(), 255));
+}
+
 // Creates the data file if it is missing.
 Result<std::unique_ptr<FileDevice>> open_data_file(UringEventLoop& loop, const NodeDaemon& config) {
   const std::string path = get_store_path(config);
@@ -111,9 +121,71 @@ Result<std::unique_ptr<FileDevice>> open_data_file(UringEventLoop& loop, const N
   return FileDevice::create_file(path, size).and_then([&] { return FileDevice::open(loop, path); });
 }
 
-Result<> run_node(DaemonProcess& process, std::unique_ptr<Device> device,
-                  ProfiledDeviceOptions device_options,
-                  const PacedSchedulerOptions& scheduler_options, const NodeOptions& options) {
+// The node's device, on each of its threads, behind a benchmark's model if there is one.
+class NodeDevice {
+ public:
+  NodeDevice(Runtime runtime, std::unique_ptr<FileDevice> file, ProfiledDeviceOptions options)
+      : file_(*file), device_(std::move(file)) {
+    if (options.profile != DeviceProfile::kNone || options.is_slow) {
+      device_ = add_model(runtime, std::move(device_), options);
+    }
+  }
+
+  Device& get_main_handle() { return *device_; }
+  bool has_model() const { return !models_.empty(); }
+
+  // Call on `thread`, while the main thread waits.
+  std::unique_ptr<Device> open_handle(SecureThread& thread) {
+    std::unique_ptr<Device> handle = file_.share_with(thread.get_loop());
+    return has_model() ? add_model(thread.get_runtime(), std::move(handle), *models_[0].second)
+                       : std::move(handle);
+  }
+
+  // Call while all handles exist.
+  void set_hung(bool is_hung) {
+    for (const auto& [loop, model] : models_) {
+      loop->post([target = model, is_hung] { target->set_hung(is_hung); });
+    }
+  }
+
+ private:
+  template <typename Source>
+  std::unique_ptr<Device> add_model(Runtime runtime, std::unique_ptr<Device> device,
+                                    const Source& source) {
+    auto model = std::make_unique<ProfiledDevice>(runtime.loop, runtime.get_random("node_daemon"),
+                                                  std::move(device), source);
+    models_.emplace_back(&runtime.loop, model.get());
+    return model;
+  }
+
+  const FileDevice& file_;
+  std::unique_ptr<Device> device_;
+  std::vector<std::pair<EventLoop*, ProfiledDevice*>> models_;
+};
+
+// Returns null for one thread.
+Result<std::unique_ptr<ShardThreadSet>> start_shard_threads(
+    DaemonProcess& process, const DaemonSecurity& security, NodeDevice& device, size_t thread_count,
+    const PacedSchedulerOptions& scheduler_options) {
+  std::vector<SecureThread*> threads;
+  while (threads.size() + 1 < thread_count) {
+    const auto thread =
+        process.start_thread(fmt::format("shards-{}", threads.size() + 1), security);
+    if (!thread) {
+      return tl::unexpected(thread.error());
+    }
+    threads.push_back(*thread);
+  }
+  return threads.empty() ? nullptr
+                         : std::make_unique<ShardThreadSet>(
+                               process.get_runtime(), device.get_main_handle(),
+                               std::vector<LoopThread*>(threads.begin(), threads.end()),
+                               [&](size_t index) { return device.open_handle(*threads[index]); },
+                               scheduler_options);
+}
+
+Result<> run_node(DaemonProcess& process, const DaemonSecurity& security, NodeDevice& device,
+                  const PacedSchedulerOptions& scheduler_options, const NodeDaemon& config) {
   const Runtime runtime = process.get_runtime();
   std::optional<FaultSignalListener> fault_signal_listener;
   if (process.has_network_fault()) {
@@ -121,23 +193,53 @@ Result<> run_node(DaemonProcess& process, std::unique_ptr<Device> device,
       spdlog::warn(is_active ? "SIGUSR1: applying network_fault" : "SIGUSR2: ending network_fault");
       process.set_network_fault_active(is_active);
     });
-  }
-  if (device_options.profile != DeviceProfile::kNone || device_options.is_slow) {
-    auto profiled = std::make_unique<ProfiledDevice>(
-        runtime.loop, runtime.get_random("node_daemon"), std::move(device), device_options);
-    if (!fault_signal_listener) {
-      fault_signal_listener.emplace(process.get_loop(), [&model = *profiled](bool is_active) {
-        spdlog::warn(is_active ? "SIGUSR1: hanging the device" : "SIGUSR2: resuming the device");
-        model.set_hung(is_active);
-      });
-    }
-    device = std::move(profiled);
+  } else if (device.has_model()) {
+    fault_signal_listener.emplace(process.get_loop(), [&device](bool is_active) {
+      spdlog::warn(is_active ? "SIGUSR1: hanging the device" : "SIGUSR2: resuming the device");
+      device.set_hung(is_active);
+    });
   }
   PacedScheduler scheduler(runtime.loop, scheduler_options);
-  spdlog::info("starting node {} on {}", options.name, options.listen_address);
-  Node service(runtime, *device, scheduler, options, process.make_fatal_error_handler());
+  std::unique_ptr<ShardThreadSet> threads;
+  const auto start_threads = [&](size_t shard_count) {
+    const size_t thread_count = std::min<size_t>(config.thread_count, shard_count);
+    spdlog::info("the device has shard_count={}, on thread_count={}", shard_count, thread_count);
+    return start_shard_threads(process, security, device, thread_count, scheduler_options)
+        .map([&](std::unique_ptr<ShardThreadSet> started) {
+          threads = std::move(started);
+          return threads ? threads->get_threads() : std::vector<ShardThread>();
+        });
+  };
+  spdlog::info("starting node {} on {}", config.node.name, config.node.listen_address);
+  Node service(runtime, device.get_main_handle(), scheduler, config.node,
+               process.make_fatal_error_handler(), start_threads);
   HeapReserve heap_reserve(runtime.loop);
   return process.run_loop();
+}
+
+Result<> apply_shard_settings(NodeDaemon& config) {
+  if (config.shard_count != 0 && !config.device_path.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "shards applies only to a data_directory: use `steadydisk format --shards`");
+  }
+  if (config.shard_count > kMaxShardCount) {
+    return make_error(ErrorCode::kInvalidArgument, "shards is {}, but must be from 1 to {}",
+                      config.shard_count, kMaxShardCount);
+  }
+  config.node.format_shard_count = std::max<uint32_t>(config.shard_count, 1);
+  const size_t processor_count = std::max<size_t>(
+      read_processor_count() / std::max<uint64_t>(config.node.memory.host_node_count, 1), 1);
+  if (config.thread_count == 0) {
+    config.thread_count = processor_count;
+  } else if (config.thread_count > processor_count) {
+    spdlog::warn("threads={} exceeds the {} available CPUs, so no thread polls",
+                 config.thread_count, processor_count);
+    config.daemon.max_poll_duration = 0s;
+  }
+  // A failure after the file's creation would leave it behind.
+  return config.capacity_bytes == 0 || config.shard_count <= 1
+             ? Result<>()
+             : plan_shards({0, config.capacity_bytes}, config.shard_count).map([](const auto&) {});
 }
 
 }  // namespace
@@ -155,6 +257,9 @@ void NodeDaemon::add_settings(SettingTable& table) {
                     "Directory for a data file that the node creates, instead of a device");
   table.add_setting("device", device_path, "File or block device from `steadydisk format`");
   table.add_setting("capacity", capacity_bytes, "Size of the data file; required to create it");
+  table.add_setting("shards", shard_count, "Shards of a data file that it creates; default: 1");
+  table.add_setting("threads", thread_count,
+                    "Most threads for the shards; default: one for each available CPU");
   table.add_setting("scrub_interval", node.scrub_interval,
                     "Shortest time for one verification of all data");
   table.add_setting("memory_budget", node.memory.budget_bytes,
@@ -177,9 +282,9 @@ void NodeDaemon::add_settings(SettingTable& table) {
 }
 
 Result<> NodeDaemon::run_daemon() {
-  if (Result<> normalized = normalize_label("host", node.host).and_then([&] {
-        return normalize_label("rack", node.rack);
-      });
+  if (Result<> normalized = normalize_label("host", node.host)
+                                .and_then([&] { return normalize_label("rack", node.rack); })
+                                .and_then([&] { return apply_shard_settings(*this); });
       !normalized) {
     return normalized;
   }
@@ -206,10 +311,14 @@ Result<> NodeDaemon::run_daemon() {
   return DaemonProcess::create(daemon, *security)
       .and_then([&](std::unique_ptr<DaemonProcess> process) {
         return open_data_file(process->get_loop(), *this)
-            .and_then([&](std::unique_ptr<Device> device) {
-              node.file_identity = read_file_identity(get_store_path(*this));
-              return run_node(*process, std::move(device), {*profile, is_device_slow},
-                              *scheduler_options, node);
+            .and_then([&](std::unique_ptr<FileDevice> file) {
+              const std::string path = get_store_path(*this);
+              node.file_identity = read_file_identity(path);
+              node.device_path = make_printable_label(path);
+              node.device_serial = make_printable_label(read_device_serial(path));
+              NodeDevice device(process->get_runtime(), std::move(file),
+                                {*profile, is_device_slow});
+              return run_node(*process, *security, device, *scheduler_options, *this);
             });
       });
 }

@@ -13,6 +13,8 @@ struct NodeDaemon {
   std::filesystem::path data_directory;
   std::filesystem::path device_path;
   uint64_t capacity_bytes = 0;
+  uint64_t shard_count = 0;   // Zero if it is not set.
+  uint64_t thread_count = 0;  // Likewise.
   std::string device_profile = "none";
   bool is_device_slow = false;
   std::string pacing_mode = "feedback";

@@ -10,6 +10,7 @@
 #include "posix/descriptor.h"
 #include "sched/paced_scheduler.h"
 #include "store/block_store.h"
+#include "store/device_layout.h"
 #include "store/persistence/superblock.h"
 #include "store/store_size.h"
 #include "uring/file_device.h"
@@ -25,9 +26,7 @@ static_assert(kSignatureAreaBytes <= kMinStoreBytes);
 
 Result<> create_data_file(const std::string& path, uint64_t size) {
   const std::filesystem::path directory = std::filesystem::path(path).parent_path() / ".";
-  return check_data_file_size(path, size)
-      .and_then(
-          [&] { return FileDevice::create_file(path, size - size % Device::kDeviceBlockSize); })
+  return FileDevice::create_file(path, size - size % Device::kDeviceBlockSize)
       .and_then([&]() -> Result<> {
         // The node's user must be able to open a file that root has created in its directory.
         struct stat status {};
@@ -79,12 +78,8 @@ std::string describe_contents(const FileDescriptor& file, const std::string& pat
   return description;
 }
 
-Result<> clear_signature_areas(const FileDescriptor& file, const std::string& path,
+Result<> clear_signature_areas(const FileDescriptor& file, const std::string& path, uint64_t size,
                                bool is_erase_permitted) {
-  const uint64_t size = std::max<off_t>(lseek(file.get(), 0, SEEK_END), 0);
-  if (Result<> result = check_data_file_size(path, std::min(size, kMaxStoreBytes)); !result) {
-    return result;
-  }
   const std::vector<std::byte> zeroes(kSignatureAreaBytes);
   std::vector<std::byte> area(zeroes.size());
   for (const uint64_t offset : {size - area.size(), uint64_t{0}}) {
@@ -103,38 +98,84 @@ Result<> clear_signature_areas(const FileDescriptor& file, const std::string& pa
   return {};
 }
 
-Result<FormattedSize> write_empty_store(UringEventLoop& loop, const std::string& path) {
-  const auto device = FileDevice::open(loop, path);
-  if (!device) {
-    return tl::unexpected(device.error());
-  }
-  ProcessRuntime process(loop);
-  PacedScheduler scheduler(loop);
-  Result<std::unique_ptr<BlockStore>> store;
-  const auto finish = [&](Result<std::unique_ptr<BlockStore>> result) {
-    store = std::move(result);
+// Runs `start_operation`, which returns its handle and calls its argument at its end.
+template <typename Value, typename Function>
+Result<Value> run_operation(UringEventLoop& loop, Function start_operation) {
+  Result<Value> outcome;
+  const std::shared_ptr<void> handle = start_operation([&](Result<Value> result) {
+    outcome = std::move(result);
     loop.stop();
-  };
-  const auto opening = open_block_store(
-      process.get_runtime(), **device, scheduler,
-      {.on_failure = [&](const Error& error) { finish(tl::unexpected(error)); }}, finish);
+  });
   loop.run();
-  return store.map([&](const auto&) {
-    const uint64_t store_bytes = std::min((*device)->get_size(), kMaxStoreBytes);
-    return FormattedSize{store_bytes, (*device)->get_size() - store_bytes};
+  return outcome;
+}
+
+Result<FormattedDevice> write_layout(UringEventLoop& loop, Device& device,
+                                     const FormatOptions& options) {
+  ProcessRuntime process(loop);
+  const Runtime runtime = process.get_runtime();
+  PacedScheduler scheduler(loop);
+  size_t former_count = 0;
+  const Result<DeviceLayout> layout = run_operation<DeviceLayout>(loop, [&](auto finish) {
+    if (options.is_extension) {
+      return extend_device_layout(
+          runtime, device, scheduler, options.shard_count,
+          [&former_count, finish](Result<DeviceLayout> result, size_t count) {
+            former_count = count;
+            finish(std::move(result));
+          });
+    }
+    const uint32_t count = options.shard_count.value_or(get_default_shard_count(device.get_size()));
+    return load_device_layout(runtime, device, scheduler, {count, options.is_erase_permitted},
+                              finish);
+  });
+  if (!layout) {
+    return tl::unexpected(layout.error());
+  }
+  // The first recovery writes the signature, and formats a single shard.
+  DeviceRange first_shard(device, layout->shards.front());
+  if (!options.is_extension) {
+    const auto store = run_operation<std::unique_ptr<BlockStore>>(loop, [&](auto finish) {
+      return open_block_store(runtime, first_shard, scheduler, {}, finish);
+    });
+    if (!store) {
+      return tl::unexpected(store.error());
+    }
+  }
+  const uint64_t end = layout->shards.back().get_end();
+  return FormattedDevice{end, device.get_size() - end, layout->shards.size(), former_count};
+}
+
+// Bad arguments must not cost the device's data.
+Result<> check_shard_count(const std::string& path, uint64_t size, const FormatOptions& options) {
+  return check_data_file_size(path, size).and_then([&] {
+    return plan_shards({0, size}, options.shard_count.value_or(1)).map([](const auto&) {});
+  });
+}
+
+Result<> prepare_blank_device(const std::string& path, const FormatOptions& options) {
+  if (options.size_bytes) {
+    return check_shard_count(path, *options.size_bytes, options).and_then([&] {
+      return create_data_file(path, *options.size_bytes);
+    });
+  }
+  return open_unused_device(path).and_then([&](const FileDescriptor& file) {
+    const uint64_t size = std::max<off_t>(lseek(file.get(), 0, SEEK_END), 0);
+    return check_shard_count(path, std::min(size, kMaxDeviceBytes), options).and_then([&] {
+      return clear_signature_areas(file, path, size, options.is_erase_permitted);
+    });
   });
 }
 
 }  // namespace
 
-Result<FormattedSize> format_device(const std::string& path, const FormatOptions& options) {
+Result<FormattedDevice> format_device(const std::string& path, const FormatOptions& options) {
   return UringEventLoop::create().and_then([&](const std::unique_ptr<UringEventLoop>& loop) {
-    const Result<> blank =
-        options.size_bytes ? create_data_file(path, *options.size_bytes)
-                           : open_unused_device(path).and_then([&](const FileDescriptor& file) {
-                               return clear_signature_areas(file, path, options.is_erase_permitted);
-                             });
-    return blank.and_then([&] { return write_empty_store(*loop, path); });
+    return (options.is_extension ? Result<>() : prepare_blank_device(path, options))
+        .and_then([&] { return FileDevice::open(*loop, path); })
+        .and_then([&](const std::unique_ptr<FileDevice>& device) {
+          return write_layout(*loop, *device, options);
+        });
   });
 }
 

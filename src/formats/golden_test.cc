@@ -57,6 +57,17 @@ TEST(GoldenTest, StoreVersion3) {
   expect_equal_examples(read_golden_file("store-3.txt"), make_overflow_examples());
 }
 
+// As `format` writes them, before the node has joined a cluster.
+TEST(GoldenTest, ShardsVersion6) {
+  Superblock first{.store_id = 0x100000002, .block_count = 2048};
+  Superblock second{.store_id = 3, .block_count = 4096};
+  first.shard = {first.store_id, 0, {make_table_entry(first), make_table_entry(second)}};
+  second.shard = {first.store_id, 1};
+  expect_equal_examples(read_golden_file("shards-6.txt"),
+                        {{"first_shard", format_blocks(encode_superblock(first))},
+                         {"second_shard", format_blocks(encode_superblock(second))}});
+}
+
 TEST(GoldenTest, JournalVersion5) {
   expect_equal_examples(read_golden_file("journal-5.txt"), make_journal_examples(5));
 }

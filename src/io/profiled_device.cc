@@ -36,8 +36,19 @@ ProfiledDevice::ProfiledDevice(EventLoop& loop, Random& random, std::unique_ptr<
     : loop_(loop),
       random_(random),
       options_(options),
-      queue_idle_time_(loop.get_time()),
-      stall_start_time_(loop.get_time() + draw_stall_interval()),
+      drive_(std::make_shared<Drive>()),
+      timer_(loop),
+      device_(std::move(device)) {
+  drive_->queue_idle_time = loop.get_time();
+  drive_->stall_start_time = loop.get_time() + draw_stall_interval();
+}
+
+ProfiledDevice::ProfiledDevice(EventLoop& loop, Random& random, std::unique_ptr<Device> device,
+                               const ProfiledDevice& other)
+    : loop_(loop),
+      random_(random),
+      options_(other.options_),
+      drive_(other.drive_),
       timer_(loop),
       device_(std::move(device)) {}
 
@@ -74,10 +85,12 @@ Device::Completion ProfiledDevice::wrap_completion(size_t size, Duration median_
                                                    Completion on_done) {
   Instant deadline = loop_.get_time();
   if (options_.profile != DeviceProfile::kNone) {
-    queue_idle_time_ = std::max(queue_idle_time_, deadline) + kServiceTime +
-                       static_cast<int64_t>(size) * kServiceTimePerByte;
+    const std::lock_guard lock(drive_->mutex);
+    drive_->queue_idle_time = std::max(drive_->queue_idle_time, deadline) + kServiceTime +
+                              static_cast<int64_t>(size) * kServiceTimePerByte;
     const double factor = std::lognormal_distribution(0.0, kDelaySigma)(random_.get_engine());
-    deadline = queue_idle_time_ + std::chrono::duration_cast<Duration>(median_delay * factor);
+    deadline =
+        drive_->queue_idle_time + std::chrono::duration_cast<Duration>(median_delay * factor);
   }
   if (options_.is_slow) {
     deadline += kSlowDeviceDelay;
@@ -99,10 +112,11 @@ Instant ProfiledDevice::get_release_time(Instant now) {
   if (options_.profile != DeviceProfile::kFiora) {
     return now;
   }
-  while (stall_start_time_ + kStallDuration <= now) {
-    stall_start_time_ += draw_stall_interval();
+  const std::lock_guard lock(drive_->mutex);
+  while (drive_->stall_start_time + kStallDuration <= now) {
+    drive_->stall_start_time += draw_stall_interval();
   }
-  return stall_start_time_ <= now ? stall_start_time_ + kStallDuration : now;
+  return drive_->stall_start_time <= now ? drive_->stall_start_time + kStallDuration : now;
 }
 
 void ProfiledDevice::deliver_completions() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <string_view>
 #include <vector>
 
@@ -34,7 +35,11 @@ class ProfiledDevice final : public Device {
   ProfiledDevice(EventLoop& loop, Random& random, std::unique_ptr<Device> device,
                  ProfiledDeviceOptions options);
 
-  // While hung, no operation completes.
+  // Another thread's handle of the drive that `other` models. They share its queue and its stalls.
+  ProfiledDevice(EventLoop& loop, Random& random, std::unique_ptr<Device> device,
+                 const ProfiledDevice& other);
+
+  // While hung, no operation of this handle completes.
   void set_hung(bool is_hung);
 
   uint64_t get_size() const override { return device_->get_size(); }
@@ -45,6 +50,11 @@ class ProfiledDevice final : public Device {
   void flush(Completion on_done) override;
 
  private:
+  struct Drive {
+    std::mutex mutex;
+    Instant queue_idle_time;
+    Instant stall_start_time;  // Of the current or next stall.
+  };
   struct PendingCompletion {
     Instant deadline;
     uint64_t sequence;
@@ -65,8 +75,7 @@ class ProfiledDevice final : public Device {
   Random& random_;
   ProfiledDeviceOptions options_;
   bool is_hung_ = false;
-  Instant queue_idle_time_;
-  Instant stall_start_time_;                // Of the current or next stall.
+  std::shared_ptr<Drive> drive_;
   std::vector<PendingCompletion> pending_;  // A min-heap of operations whose real I/O has ended.
   uint64_t next_sequence_ = 0;
   Timer timer_;

@@ -5,7 +5,9 @@
 #include <utility>
 
 #include "base/rare_path.h"
+#include "base/shard_limits.h"
 #include "catalog/id_ranges.h"
+#include "control/shard_registration.h"
 #include "manager/server/leader_context.h"
 #include "restore/catalog_merge.h"
 
@@ -37,17 +39,12 @@ CatalogRestorer::CatalogRestorer(EventLoop& loop, ControlServer& server, Catalog
 void CatalogRestorer::handle_message(ConnectionId id, const proto::ToManager& message) {
   proto::FromManager reply;
   const ClusterId cluster_id = catalog_.cluster->cluster_id();
-  if (message.register_node().cluster_id() == cluster_id ||
-      message.register_gateway().cluster_id() == cluster_id) {
-    registrations_[id] = message;
-    if (message.has_register_node() && !merge_task_) {
-      inventory_.registrations[message.register_node().store_id()] = message.register_node();
-    }
-    partial_inventories_.erase(id);
-    reply.mutable_inventory_request()->set_accepts_parts(true);
-    server_.send_message(id, reply);
-  } else if (message.register_node().cluster_id() != 0) {
-    foreign_cluster_id_ = message.register_node().cluster_id();
+  if (message.register_gateway().cluster_id() == cluster_id) {
+    request_inventory(id, message);
+  } else if (get_node_cluster_id(message.register_node()) == cluster_id) {
+    record_node_registration(id, message.register_node());
+  } else if (get_node_cluster_id(message.register_node()) != 0) {
+    foreign_cluster_id_ = get_node_cluster_id(message.register_node());
   } else if (message.admin_request().has_get_status()) {
     // Other requests wait: their clients repeat them to the next leader.
     reply.mutable_admin_reply()->set_request_id(message.admin_request().request_id());
@@ -57,6 +54,37 @@ void CatalogRestorer::handle_message(ConnectionId id, const proto::ToManager& me
              registration != registrations_.end() && !merge_task_) {
     record_inventory(id, registration->second, message);
   }
+}
+
+void CatalogRestorer::handle_close(ConnectionId id) {
+  for (uint32_t index = 0; index < kMaxShardCount; ++index) {
+    registrations_.erase(get_shard_connection_id(id, index));
+    partial_inventories_.erase(get_shard_connection_id(id, index));
+  }
+}
+
+void CatalogRestorer::record_node_registration(ConnectionId id, const proto::RegisterNode& node) {
+  const ShardRegistrations shards = list_shard_registrations(node);
+  for (uint32_t index = 0; index < std::min<size_t>(shards.size(), kMaxShardCount); ++index) {
+    if (shards[index]->cluster_id() != catalog_.cluster->cluster_id()) {
+      continue;  // It has not saved its admission, or has been rolled back to before that.
+    }
+    proto::ToManager registration;
+    proto::RegisterNode& shard = *registration.mutable_register_node() = *shards[index];
+    shard.clear_other_shards();
+    if (!merge_task_) {
+      inventory_.registrations[shard.store_id()] = shard;
+    }
+    request_inventory(get_shard_connection_id(id, index), registration);
+  }
+}
+
+void CatalogRestorer::request_inventory(ConnectionId id, const proto::ToManager& registration) {
+  registrations_[id] = registration;
+  partial_inventories_.erase(id);
+  proto::FromManager request;
+  request.mutable_inventory_request()->set_accepts_parts(true);
+  server_.send_message(id, request);
 }
 
 Error CatalogRestorer::describe_progress() const {

@@ -25,12 +25,11 @@ class CatalogRestorer final : public ControlServer::Observer {
   bool is_snapshot_shared(const std::string& /*volume*/, const std::string& /*snapshot*/) override {
     return true;
   }
-  void handle_close(ConnectionId id) override {
-    registrations_.erase(id);
-    partial_inventories_.erase(id);
-  }
+  void handle_close(ConnectionId id) override;
 
  private:
+  void record_node_registration(ConnectionId id, const proto::RegisterNode& node);
+  void request_inventory(ConnectionId id, const proto::ToManager& registration);
   Error describe_progress() const;
   void record_inventory(ConnectionId id, const proto::ToManager& registration,
                         const proto::ToManager& message);

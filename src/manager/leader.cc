@@ -4,7 +4,9 @@
 
 #include <utility>
 
+#include "base/shard_limits.h"
 #include "catalog/id_ranges.h"
+#include "control/shard_registration.h"
 #include "manager/registry/cluster_version.h"
 #include "manager/state/export_names.h"
 #include "manager/state/reserved_names.h"
@@ -34,12 +36,14 @@ void prefetch_reported_groups(const ClusterState& state, const proto::NodeHeartb
 // two nodes silent, a merge adopts every volume that exists.
 bool has_unlisted_export(ClusterState& state, const proto::RegisterGateway& request) {
   const proto::ClusterRecord& cluster = state.get_cluster_record();
-  const auto is_silent = [&](NodeId id) {
-    return !state.get_node(id).is_up() && !state.get_node(id).record.is_replaced();
-  };
+  std::set<std::string_view> silent_names;  // The shards of a node count once.
+  for (const NodeId id : cluster.silent_node_ids()) {
+    if (const NodeState& node = state.get_node(id); !node.is_up() && !node.record.is_replaced()) {
+      silent_names.insert(node.record.name());
+    }
+  }
   return request.cluster_id() == state.get_cluster_id() &&
-         (cluster.is_restoring() ||
-          std::ranges::count_if(cluster.silent_node_ids(), is_silent) >= 2) &&
+         (cluster.is_restoring() || silent_names.size() >= 2) &&
          std::ranges::any_of(request.assignments(), [&](const auto& version) {
            const VolumeId id = version.volume_id();
            return state.find_volume(id) == nullptr && !was_object_deleted(cluster, id, id);
@@ -93,6 +97,9 @@ void Leader::load_catalog(CatalogContents contents, Callback<Result<>> on_done) 
 
 void Leader::start_leading() {
   version_subscription_ = versions_.subscribe_to_rise([this] {
+    for (const ConnectionId id : version_query_connection_ids_) {
+      send_cluster_version(context_, id);
+    }
     for (const ConnectionId id : std::exchange(unserved_connection_ids_, {})) {
       context_.server.close_connection(id);  // The daemon repeats its message on the next one.
     }
@@ -106,14 +113,16 @@ void Leader::start_leading() {
 void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
   prefetch_reported_groups(state_, message.node_heartbeat());
   // A node of this cluster has a higher version only if the catalog was restored from a backup.
-  if (const proto::RegisterNode& node = message.register_node();
-      node.cluster_id() == state_.get_cluster_id() &&
-      node.cluster_version() > state_.get_cluster_version() &&
-      node.cluster_version() <= versions_.get_supported_version()) {
-    raise_cluster_version(context_, static_cast<FormatVersion>(node.cluster_version()));
-    start_restore(
-        fmt::format("node '{}' has cluster_version={}", node.name(), node.cluster_version()));
-    return;
+  const ShardRegistrations shards = list_shard_registrations(message.register_node());
+  for (const proto::RegisterNode* node : shards) {
+    if (node->cluster_id() == state_.get_cluster_id() &&
+        node->cluster_version() > state_.get_cluster_version() &&
+        node->cluster_version() <= versions_.get_supported_version()) {
+      raise_cluster_version(context_, static_cast<FormatVersion>(node->cluster_version()));
+      start_restore(
+          fmt::format("node '{}' has cluster_version={}", node->name(), node->cluster_version()));
+      return;
+    }
   }
   // A refusal would stop a daemon that still serves with the others of its release.
   if (!message.has_admin_request() && !may_serve_daemon(context_, id)) {
@@ -125,8 +134,10 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
     return;
   }
   // The node may have missed the merge, and a deleted volume alone starts none.
-  if (message.register_node().cluster_id() == state_.get_cluster_id()) {
-    state_.skip_ids_through(get_highest_known_id(message.register_node()));
+  for (const proto::RegisterNode* node : shards) {
+    if (node->cluster_id() == state_.get_cluster_id()) {
+      state_.skip_ids_through(get_highest_known_id(*node));
+    }
   }
   switch (message.body_case()) {
     case proto::ToManager::kRegisterNode:
@@ -141,8 +152,10 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
       decide_registrations();
       break;
     case proto::ToManager::kVersionQuery:
-      if (message.version_query().cluster_id() == state_.get_cluster_id()) {
+      if (const ClusterId cluster_id = message.version_query().cluster_id();
+          cluster_id == 0 || cluster_id == state_.get_cluster_id()) {
         send_cluster_version(context_, id);
+        version_query_connection_ids_.insert(id);
       }
       break;
     case proto::ToManager::kNodeHeartbeat:
@@ -164,6 +177,7 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
     case proto::ToManager::kWorkerHeartbeat:
       admin_.get_dispatcher().handle_heartbeat(id, message.worker_heartbeat());
       break;
+    case proto::ToManager::kShardMessages:  // The server passes them one by one.
     case proto::ToManager::kNodeInventory:
     case proto::ToManager::kGatewayInventory:
     case proto::ToManager::BODY_NOT_SET:
@@ -207,12 +221,15 @@ bool Leader::is_snapshot_shared(const std::string& volume, const std::string& sn
 void Leader::handle_close(ConnectionId id) {
   undecided_registrations_.erase(id);
   unserved_connection_ids_.erase(id);
+  version_query_connection_ids_.erase(id);
   if (nodes_.find_node(id) != nullptr) {
     nodes_.handle_close(id);
     detector_.advance_tick();
   }
   gateways_.handle_close(id);
-  links_.handle_close(id);
+  for (uint32_t index = 0; index < kMaxShardCount; ++index) {
+    links_.handle_close(get_shard_connection_id(id, index));
+  }
   admin_.get_dispatcher().handle_close(id);
 }
 
@@ -220,7 +237,7 @@ void Leader::handle_close(ConnectionId id) {
 // never acts on an older one. A process of another cluster must not adopt it.
 Result<> Leader::exchange_versions(ConnectionId id, const proto::ToManager& registration) {
   const ClusterId cluster_id = registration.has_register_node()
-                                   ? registration.register_node().cluster_id()
+                                   ? get_node_cluster_id(registration.register_node())
                                    : registration.register_gateway().cluster_id();
   if (cluster_id != 0 && cluster_id != state_.get_cluster_id()) {
     return {};

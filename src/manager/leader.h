@@ -77,6 +77,7 @@ class Leader final : public ControlServer::Observer {
   AdminService admin_;
   std::map<ConnectionId, Registration> undecided_registrations_;
   std::set<ConnectionId> unserved_connection_ids_;
+  std::set<ConnectionId> version_query_connection_ids_;
   std::shared_ptr<void> version_subscription_;
   CatalogContents remaining_contents_;  // For `admin_`, from the load until start_leading().
   int admission_count_ = 0;             // In the current interval.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/checksum.h"
 #include "control/heartbeat_timing.h"
 #include "discovery/discovery_link.h"
 #include "node/inventory.h"
@@ -29,8 +30,21 @@ constexpr Duration kHeartbeatPhaseStep = 7ms;
 
 // Idle nodes send their heartbeats together, which saves most of an idle manager's wake-ups. Busy
 // nodes do not, because the members of a group should not all pause at the same moment.
-Duration get_aligned_delay(const EventLoop& loop, NodeId node_id) {
-  const Duration phase = kHeartbeatPhaseStep * (node_id / kNodesPerHeartbeatPhase);
+Duration get_idle_phase(NodeId node_id) {
+  return kHeartbeatPhaseStep * (node_id / kNodesPerHeartbeatPhase);
+}
+
+// The shards of a node always send theirs together, as one message.
+std::optional<Duration> find_shared_phase(const ShardOptions& options) {
+  const uint64_t hash = compute_hash(std::as_bytes(std::span(options.name)));
+  return options.shard_count == 1
+             ? std::nullopt
+             : std::optional(
+                   kHeartbeatPhaseStep *
+                   static_cast<int64_t>(hash % (kHeartbeatInterval / kHeartbeatPhaseStep)));
+}
+
+Duration get_aligned_delay(const EventLoop& loop, Duration phase) {
   return kHeartbeatInterval -
          (loop.get_wall_time().time_since_epoch() + phase) % kHeartbeatInterval;
 }
@@ -119,14 +133,15 @@ OriginLocation make_origin_location(const proto::OriginNotice& notice) {
 
 }  // namespace
 
-ManagerSession::ManagerSession(Parts parts, const NodeOptions& options,
-                               Callback<const Error&> on_refused)
+ManagerSession::ManagerSession(Parts parts, const ShardOptions& options,
+                               Mailbox<LinkMultiplexer> link, Callback<const Error&> on_refused)
     : parts_(parts),
       on_refused_(std::move(on_refused)),
+      shared_heartbeat_phase_(find_shared_phase(options)),
       is_waiting_as_copy_(parts.identity.is_copy(options.file_identity)),
       heartbeat_timer_(parts.context.runtime.loop),
       report_timer_(parts.context.runtime.loop),
-      link_(parts.context.runtime, options.manager_addresses,
+      link_(parts.context.runtime.loop, std::move(link), options.shard_index,
             {[this] { send_registration(); },
              [this](const proto::FromManager& message) { handle_message(message); }}) {
   const BlockStore& store = parts.context.store;
@@ -134,6 +149,9 @@ ManagerSession::ManagerSession(Parts parts, const NodeOptions& options,
   registration_.set_host(options.host);
   registration_.set_rack(options.rack);
   registration_.set_address(options.advertised_address);
+  registration_.set_shard_index(options.shard_index);
+  registration_.set_device_path(options.device_path);
+  registration_.set_device_serial(options.device_serial);
   registration_.set_store_id(store.get_store_id());
   registration_.set_capacity_bytes(store.get_statistics().capacity_bytes);
   registration_.set_session_id(parts.context.runtime.get_random("manager_session").draw_bits() | 1);
@@ -187,7 +205,7 @@ void ManagerSession::send_registration() {
   report_timer_.cancel();
   registration_timer_.cancel();
   if (is_syncing_stopped_members_) {
-    registration_timer_.start(kCopyRegistrationInterval, [this] { send_registration(); });
+    registration_timer_.start(kCopyRegistrationInterval, [this] { link_.restart_registration(); });
     return;
   }
   registration_.set_admitted_file_identity(parts_.identity.file_identity);
@@ -202,7 +220,7 @@ void ManagerSession::send_registration() {
                                    std::ranges::any_of(parts_.replicas.get_replicas(), can_vote));
   proto::ToManager message;
   *message.mutable_register_node() = registration_;
-  link_.send(message);
+  link_.send(std::move(message));
 }
 
 void ManagerSession::handle_message(const proto::FromManager& message) {
@@ -227,7 +245,7 @@ void ManagerSession::handle_message(const proto::FromManager& message) {
     proto::ToManager reply;
     *reply.mutable_node_inventory() =
         collect_inventory(parts_.context.store, parts_.identity, message.inventory_request());
-    link_.send(reply);
+    link_.send(std::move(reply));
   } else if (message.has_health_notice()) {
     handle_health_notice(message.health_notice());
   } else if (message.has_directory_update()) {
@@ -246,7 +264,7 @@ void ManagerSession::wait_as_copy(const std::string& reason) {
     is_syncing_stopped_members_ = true;
     parts_.context.store.sync(lifetime_.bind([this] { is_syncing_stopped_members_ = false; }));
   }
-  registration_timer_.start(kCopyRegistrationInterval, [this] { send_registration(); });
+  registration_timer_.start(kCopyRegistrationInterval, [this] { link_.restart_registration(); });
 }
 
 void ManagerSession::handle_registered(const proto::NodeRegistered& registered) {
@@ -410,8 +428,10 @@ void ManagerSession::handle_directory(const proto::DirectoryUpdate& update) {
   for (const proto::NodeAddress& peer : update.nodes()) {
     parts_.peer_monitor.set_peer_present(
         peer.node_id(), !peer.is_replaced() && peer.node_id() != parts_.identity.node_id);
-    if (const PeerAddress address{peer.node_id(), peer.address(), peer.rack()};
-        parts_.identity.set_peer_address(address)) {
+    if (peer.address().empty()) {
+      parts_.identity.remove_peer(peer.node_id());  // The next save omits it.
+    } else if (const PeerAddress address{peer.node_id(), peer.address(), peer.rack()};
+               parts_.identity.set_peer_address(address)) {
       parts_.transport.set_peer_address(peer.node_id(), peer.address());
       changed_peers.push_back(address);
     }
@@ -443,13 +463,16 @@ void ManagerSession::run_checks() {
   parts_.replicas.set_unreachable_nodes(
       {links.unreachable_node_ids().begin(), links.unreachable_node_ids().end()});
   // The manager's last reports of the members are those of this process only if it has registered.
-  if (has_compared_record_ && failure_.empty() &&
-      link_.get_last_leader_time() <= parts_.context.get_time() - kCheckInterval / 2) {
-    proto::RelayedHeartbeat heartbeat;
-    heartbeat.set_node_id(parts_.identity.node_id);
-    *heartbeat.mutable_links() = links;
-    parts_.announcer.relay_heartbeat(heartbeat);
+  if (has_compared_record_ && failure_.empty()) {
+    link_.check_leader_silence(kCheckInterval / 2, [this] { relay_own_heartbeat(); });
   }
+}
+
+void ManagerSession::relay_own_heartbeat() {
+  proto::RelayedHeartbeat heartbeat;
+  heartbeat.set_node_id(parts_.identity.node_id);
+  *heartbeat.mutable_links() = parts_.peer_monitor.make_report();
+  parts_.announcer.relay_heartbeat(heartbeat);
 }
 
 void ManagerSession::handle_heartbeat_timer() {
@@ -460,7 +483,7 @@ void ManagerSession::handle_heartbeat_timer() {
     parts_.identity.save_to(store);
     store.sync([] {});
   }
-  send_heartbeat({});
+  send_heartbeat({}, /*is_periodic=*/true);
   refresh_used_bytes();
 }
 
@@ -534,7 +557,7 @@ void ManagerSession::send_reports(bool is_full_report) {
       }));
 }
 
-void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
+void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat, bool is_periodic) {
   const BlockStore& store = parts_.context.store;
   heartbeat.mutable_mark()->set_start_count(durable_start_count_);
   heartbeat.mutable_mark()->set_journal_sequence(store.get_journal_sequence());
@@ -562,14 +585,16 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   }
   proto::ToManager message;
   *message.mutable_node_heartbeat() = std::move(heartbeat);
-  link_.send(message);
+  is_periodic ? link_.send_periodic_heartbeat(std::move(message)) : link_.send(std::move(message));
   if (!heartbeat_timer_.is_pending()) {
     const uint64_t sequence = store.get_journal_sequence();
     const bool is_idle = std::exchange(heartbeat_journal_sequence_, sequence) == sequence;
-    heartbeat_timer_.start(
-        is_idle ? get_aligned_delay(parts_.context.runtime.loop, parts_.identity.node_id)
-                : kHeartbeatInterval,
-        [this] { handle_heartbeat_timer(); });
+    const Duration phase =
+        shared_heartbeat_phase_.value_or(get_idle_phase(parts_.identity.node_id));
+    heartbeat_timer_.start(is_idle || shared_heartbeat_phase_
+                               ? get_aligned_delay(parts_.context.runtime.loop, phase)
+                               : kHeartbeatInterval,
+                           [this] { handle_heartbeat_timer(); });
   }
 }
 

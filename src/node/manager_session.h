@@ -4,18 +4,18 @@
 #include <string>
 
 #include "control/link_probe_table.h"
-#include "control/manager_link.h"
 #include "discovery/identity_announcer.h"
+#include "node/link_multiplexer.h"
 #include "node/node_identity.h"
-#include "node/node_options.h"
 #include "node/node_transport.h"
 #include "node/peer_monitor.h"
 #include "node/peer_prober.h"
 #include "node/replica_set.h"
+#include "node/shard_options.h"
 
 namespace steadydisk {
 
-// The node's side of the control plane: it registers, obeys commands, and reports. A replica's
+// A shard's side of the control plane: it registers, obeys commands, and reports. A replica's
 // state is reported only once it is durable, because the manager deletes copies on that basis.
 class ManagerSession {
  public:
@@ -29,7 +29,8 @@ class ManagerSession {
   };
 
   // `options.advertised_address` is set.
-  ManagerSession(Parts parts, const NodeOptions& options, Callback<const Error&> on_refused);
+  ManagerSession(Parts parts, const ShardOptions& options, Mailbox<LinkMultiplexer> link,
+                 Callback<const Error&> on_refused);
 
   // True while the store is a copy that no manager has admitted. It then runs no member.
   bool is_waiting_as_copy() const { return is_waiting_as_copy_; }
@@ -61,16 +62,18 @@ class ManagerSession {
 
   // Runs once a second, also without a manager.
   void run_checks();
+  void relay_own_heartbeat();
   void handle_heartbeat_timer();
   void refresh_used_bytes();
   void schedule_reports();
   void send_reports(bool is_full_report);
-  void send_heartbeat(proto::NodeHeartbeat heartbeat);
+  void send_heartbeat(proto::NodeHeartbeat heartbeat, bool is_periodic = false);
 
   Parts parts_;
   proto::RegisterNode registration_;
   Callback<const Error&> on_refused_;
-  bool is_registered_ = false;  // On the current connection.
+  std::optional<Duration> shared_heartbeat_phase_;  // If the node has several shards.
+  bool is_registered_ = false;                      // On the current connection.
   bool has_compared_record_ = false;
   bool is_waiting_as_copy_;
   bool is_syncing_stopped_members_ = false;
@@ -95,7 +98,7 @@ class ManagerSession {
   Lifetime restart_lifetime_;
   Lifetime lifetime_;
   Lifetime connection_lifetime_;
-  ManagerLink link_;
+  ShardLink link_;
 };
 
 }  // namespace steadydisk

@@ -10,21 +10,23 @@ constexpr Duration kSampleInterval = 100ms;
 constexpr uint64_t kStallSampleCount = 1s / kSampleInterval;
 // For code, free buffers and connections.
 constexpr uint64_t kBaseBytes = uint64_t{112} << 20;
+// For the free buffers and connections of each further thread.
+constexpr uint64_t kThreadBytes = uint64_t{64} << 20;
 // The store's backlog, and the uncommitted data that may wait for one peer.
 constexpr uint64_t kRequestBytes = uint64_t{48} << 20;
 
-// In its size class, a buffer takes up to twice the size of its data.
-uint64_t get_max_buffer_bytes(const NodeOptions& options) {
-  return kRequestBytes + 2 * options.log_cache_bytes;
-}
-
 }  // namespace
 
-uint64_t MemoryMonitor::get_process_bytes(const NodeOptions& options) {
-  return kBaseBytes + get_max_buffer_bytes(options);
+uint64_t MemoryMonitor::get_base_bytes(size_t thread_count) {
+  return kBaseBytes + (thread_count - 1) * kThreadBytes;
 }
 
-MemoryMonitor::MemoryMonitor(EventLoop& loop, const NodeOptions& options, BlockStore& store,
+// In its size class, a buffer takes up to twice the size of its data.
+uint64_t MemoryMonitor::get_max_buffer_bytes(uint64_t log_cache_bytes) {
+  return kRequestBytes + 2 * log_cache_bytes;
+}
+
+MemoryMonitor::MemoryMonitor(EventLoop& loop, const ShardOptions& options, BlockStore& store,
                              NodeTransport& transport, ReplicaSet& replicas)
     : options_(options), store_(store), transport_(transport), replicas_(replicas), timer_(loop) {
   if (options.read_resident_bytes != nullptr) {
@@ -34,12 +36,13 @@ MemoryMonitor::MemoryMonitor(EventLoop& loop, const NodeOptions& options, BlockS
 
 bool MemoryMonitor::are_buffers_exhausted() const {
   return options_.read_resident_bytes != nullptr &&
-         get_used_buffer_bytes() > get_max_buffer_bytes(options_);
+         get_used_buffer_bytes() > options_.max_buffer_bytes;
 }
 
 void MemoryMonitor::sample_memory() {
   timer_.start(kSampleInterval, [this] { sample_memory(); });
-  store_.record_resident_bytes(options_.read_resident_bytes());
+  store_.record_resident_bytes(static_cast<uint64_t>(
+      options_.memory_fraction * static_cast<double>(options_.read_resident_bytes())));
   // The replies to a client that has stopped reading would keep all others waiting.
   if (are_buffers_exhausted()) {
     ++exhausted_sample_count_;

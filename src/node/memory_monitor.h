@@ -1,20 +1,21 @@
 #pragma once
 
-#include "node/node_options.h"
 #include "node/node_transport.h"
 #include "node/replica_set.h"
+#include "node/shard_options.h"
 
 namespace steadydisk {
 
-// Keeps the process within its memory budget. It bounds the buffers of requests and replies, and
+// Keeps a shard within its share of the budget. It bounds the buffers of requests and replies, and
 // reports the resident size to the store, which charges any excess to the block maps' share.
 class MemoryMonitor {
  public:
-  // The part of the budget that is not the store's.
-  static uint64_t get_process_bytes(const NodeOptions& options);
+  // The parts of the budget that are not the stores': that of the process, and that of each shard.
+  static uint64_t get_base_bytes(size_t thread_count);
+  static uint64_t get_max_buffer_bytes(uint64_t log_cache_bytes);
 
   // The referents must outlive the monitor.
-  MemoryMonitor(EventLoop& loop, const NodeOptions& options, BlockStore& store,
+  MemoryMonitor(EventLoop& loop, const ShardOptions& options, BlockStore& store,
                 NodeTransport& transport, ReplicaSet& replicas);
 
   // Rejects a client's read or write, and returns false, while the buffers are at their limit.
@@ -25,7 +26,7 @@ class MemoryMonitor {
   bool are_buffers_exhausted() const;
   void sample_memory();
 
-  const NodeOptions& options_;
+  const ShardOptions& options_;
   BlockStore& store_;
   NodeTransport& transport_;
   ReplicaSet& replicas_;

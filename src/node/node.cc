@@ -2,230 +2,147 @@
 
 #include <spdlog/spdlog.h>
 
-#include <functional>
+#include <algorithm>
 
 #include "base/rare_path.h"
-#include "discovery/identity_check.h"
-#include "node/deferred_request_queue.h"
-#include "node/discovery_service.h"
-#include "node/manager_session.h"
-#include "node/memory_monitor.h"
-#include "node/scrubber.h"
+#include "base/shard_limits.h"
+#include "node/link_multiplexer.h"
+#include "node/shard.h"
 #include "node/version_gate.h"
 
 namespace steadydisk {
-namespace {
-
-std::vector<std::string> list_peer_addresses(const NodeIdentity& identity) {
-  std::vector<std::string> addresses;
-  std::ranges::transform(identity.peers, std::back_inserter(addresses), &PeerAddress::address);
-  return addresses;
-}
-
-}  // namespace
-
-// Everything that needs an open store, in order of dependency.
-struct Node::Services {
-  Services(Node& node, NodeIdentity loaded_identity)
-      : identity(std::move(loaded_identity)),
-        version_subscription(node.runtime_.versions.subscribe_to_rise([this, &node] {
-          identity.cluster_version = node.runtime_.versions.get_cluster_version();
-          identity.save_to(*node.store_);
-        })),
-        transport(node.runtime_, identity, *node.store_, node.options_.ticket_keys,
-                  [this, &node](ChannelId channel, Message&& message) {
-                    if (std::holds_alternative<ControlFrame>(message)) {
-                      discovery.handle_message(channel, message);
-                    } else if (const auto* pong = std::get_if<Pong>(&message)) {
-                      peer_monitor.record_reply(static_cast<NodeId>(pong->token));
-                    } else if (const auto* echo = std::get_if<Echo>(&message);
-                               echo != nullptr && channel == 0 && session) {
-                      session->record_echo(echo->token);
-                    } else if (!may_be_old_copy(node.options_)) {
-                      deferred_requests.submit_message(channel, std::move(message));
-                    }
-                  }),
-        address(start_listening(node.options_)),
-        context{.runtime = node.runtime_,
-                .store = *node.store_,
-                .scheduler = node.scheduler_,
-                .transport = transport,
-                .options = {node.options_.log_cache_bytes, node.options_.wait_for_all_copies},
-                .on_status_change = [](MemberId) {},
-                .get_rack = [this](NodeId id) { return identity.get_peer_rack(id); },
-                .has_rack_label = !node.options_.rack.empty(),
-                .node_id = identity.node_id},
-        replicas(context),
-        scrubber(context, replicas, node.options_.scrub_interval),
-        announcer(node.runtime_, node.make_daemon_identity(identity, node.store_->get_store_id()),
-                  [this] {
-                    // An announced copy would make the original count as its duplicate.
-                    return session && session->is_waiting_as_copy() ? std::vector<std::string>()
-                                                                    : list_peer_addresses(identity);
-                  }),
-        memory_monitor(node.runtime_.loop, node.options_, *node.store_, transport, replicas) {
-    context.may_have_former_disk = identity.cluster_version > kRelease02Version;
-    if (!identity.is_copy(node.options_.file_identity)) {
-      replicas.start_replicas({identity.start_count, node.store_->get_journal_sequence()});
-    }
-    for (const PeerAddress& peer : identity.peers) {
-      peer_monitor.set_peer_present(peer.node_id, peer.node_id != identity.node_id);
-    }
-    peer_monitor.list_group_peers = [this] { return replicas.list_voter_nodes(); };
-    peer_monitor.update_monitored_peers();
-  }
-
-  // A copy from before cluster version 4 names no file, so only a manager can tell it from the
-  // original.
-  bool may_be_old_copy(const NodeOptions& options) const {
-    return identity.cluster_version > kRelease02Version && identity.file_identity == 0 &&
-           options.file_identity != 0;
-  }
-
-  // It precedes the members, whose first probes must name the address.
-  Result<std::string> start_listening(NodeOptions& options) {
-    return transport.start_listening(options.listen_address).map([&](const std::string& bound) {
-      if (options.advertised_address.empty()) {
-        options.advertised_address = bound;
-      }
-      transport.set_advertised_address(options.advertised_address);
-      return bound;
-    });
-  }
-
-  NodeIdentity identity;
-  std::shared_ptr<void> version_subscription;
-  NodeTransport transport;
-  Result<std::string> address;
-  NodeContext context;
-  ReplicaSet replicas;
-  Scrubber scrubber;
-  DiscoveryService discovery{identity, transport, replicas, [this](const auto& heartbeat) {
-                               session->relay_heartbeat(heartbeat);
-                             }};
-  IdentityAnnouncer announcer;
-  MemoryMonitor memory_monitor;
-  DeferredRequestQueue deferred_requests{context.runtime.loop,
-                                         [this](ChannelId channel, Message&& message) {
-                                           if (memory_monitor.admit_message(channel, message)) {
-                                             replicas.dispatch_message(channel, std::move(message));
-                                           }
-                                         }};
-  PeerMonitor peer_monitor{context.runtime, transport};
-  std::optional<ManagerSession> session;
-};
 
 Node::Node(Runtime runtime, Device& device, BackgroundScheduler& scheduler, NodeOptions options,
-           Callback<const Error&> on_fatal_error)
+           Callback<const Error&> on_fatal_error, ThreadSource start_threads)
     : runtime_(runtime),
-      scheduler_(scheduler),
+      main_shard_thread_{main_thread_, device, scheduler},
       options_(std::move(options)),
-      on_fatal_error_(std::move(on_fatal_error)) {
-  StoreOptions store_options{.on_failure = [this](const Error& error) {
-    runtime_.loop.defer(lifetime_.bind([this, error] { handle_store_failure(error); }));
-  }};
-  store_options.format_if_blank = options_.format_if_blank;
-  store_options.memory = options_.memory;
-  store_options.memory.process_bytes += MemoryMonitor::get_process_bytes(options_);
-  store_options.confirm_ownership = std::bind_front(&Node::confirm_ownership, this);
-  opening_store_ = open_block_store(runtime, device, scheduler, std::move(store_options),
-                                    [this](Result<std::unique_ptr<BlockStore>> store) {
-                                      if (!store) {
-                                        report_fatal_error(store.error());
-                                        return;
-                                      }
-                                      store_ = std::move(*store);
-                                      if (const Result<> result = load_identity(); !result) {
-                                        report_fatal_error(result.error());
-                                      }
-                                    });
+      on_fatal_error_(std::move(on_fatal_error)),
+      start_threads_(std::move(start_threads)) {
+  LayoutOptions layout_options;
+  if (options_.format_if_blank) {
+    layout_options.format_shard_count = options_.format_shard_count;
+  }
+  loading_layout_ = load_device_layout(runtime, device, scheduler, layout_options,
+                                       [this](Result<DeviceLayout> layout) {
+                                         loading_layout_.reset();
+                                         if (!layout) {
+                                           report_fatal_error(layout.error());
+                                           return;
+                                         }
+                                         layout_ = std::move(*layout);
+                                         wait_for_shard_version();
+                                       });
 }
 
 Node::~Node() = default;
 
-DaemonIdentity Node::make_daemon_identity(const NodeIdentity& identity, uint64_t store_id) const {
-  return {identity.cluster_id, DaemonIdentity::make_node_key(store_id), options_.location};
+std::vector<BlockStore*> Node::list_stores() const {
+  std::vector<BlockStore*> stores;
+  for (Shard* shard : inspected_shards_) {
+    if (stores.emplace_back(shard->get_store()) == nullptr) {
+      return {};
+    }
+  }
+  return stores;
 }
 
-// A second process would corrupt a shared device. With a copy, its members would depose primaries.
-void Node::confirm_ownership(uint64_t store_id, const std::string& node_metadata,
-                             Callback<Result<>> on_done) {
-  const Result<NodeIdentity> identity = NodeIdentity::decode_from(node_metadata);
-  if (!identity) {
-    on_done(tl::unexpected(identity.error()));
-    return;
-  }
-  auto finish_check = [this, store_id, on_done = std::move(on_done)](bool is_duplicate) mutable {
-    identity_check_.reset();
-    if (!is_duplicate) {
-      on_done({});
+BlockStore* Node::get_store() const {
+  const bool are_open = std::ranges::all_of(inspected_shards_, &Shard::get_store);
+  return are_open && !inspected_shards_.empty() ? inspected_shards_.front()->get_store() : nullptr;
+}
+
+// The layout must not raise the cluster version, because the peers would adopt it.
+void Node::wait_for_shard_version() {
+  if (layout_.shards.size() > 1) {
+    runtime_.versions.raise_cluster_version(layout_.format_version);
+    if (runtime_.versions.get_cluster_version() < kShardVersion) {
+      spdlog::info(
+          "a device with {} shards serves once a manager reports cluster_version={}; during an "
+          "upgrade, that follows `steadydisk upgrade finalize`",
+          layout_.shards.size(), kShardVersion);
+      version_gate_ = std::make_unique<VersionGate>(runtime_, options_.manager_addresses,
+                                                    /*cluster_id=*/0, kShardVersion, [this] {
+                                                      version_gate_.reset();
+                                                      wait_for_shard_version();
+                                                    });
       return;
     }
-    count_rare_path<"node.duplicate_refused">();
-    on_done(
-        make_error(ErrorCode::kAlreadyExists,
-                   "another running process has this store (store_id={}), and nothing was written; "
-                   "this may be a second path to that node's device, so do not erase or format it "
-                   "unless it is a separate copy",
-                   store_id));
-  };
-  identity_check_ =
-      std::make_unique<IdentityCheck>(runtime_, make_daemon_identity(*identity, store_id),
-                                      list_peer_addresses(*identity), std::move(finish_check));
+  }
+  if (const Result<> result = start_shards(); !result) {
+    report_fatal_error(result.error());
+  }
 }
 
-Result<> Node::load_identity() {
-  Result<NodeIdentity> identity = NodeIdentity::load_from(*store_);
-  if (!identity) {
-    return tl::unexpected(identity.error());
-  }
-  if (identity->cluster_version > runtime_.versions.get_supported_version()) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "the store has cluster_version={}, and this program supports {}",
-                      identity->cluster_version, runtime_.versions.get_supported_version());
-  }
-  runtime_.versions.raise_cluster_version(identity->cluster_version);
-  identity->cluster_version = runtime_.versions.get_cluster_version();
-  if (identity->cluster_version < kRelease02Version && !store_->list_replicas().empty()) {
-    version_gate_ = std::make_unique<VersionGate>(
-        runtime_, options_.manager_addresses, identity->cluster_id, [this] {
-          version_gate_.reset();
-          if (const Result<> result = load_identity(); !result) {
-            report_fatal_error(result.error());
-          }
-        });
-    return {};
-  }
-  return start_services(std::move(*identity));
+Result<std::vector<ShardThread>> Node::start_threads() {
+  return (start_threads_ ? start_threads_(layout_.shards.size()) : std::vector<ShardThread>())
+      .map([this](std::vector<ShardThread> threads) {
+        if (threads.empty()) {
+          threads.push_back(main_shard_thread_);
+        }
+        return threads;
+      });
 }
 
-Result<> Node::start_services(NodeIdentity identity) {
-  auto services = std::make_unique<Services>(*this, std::move(identity));
-  if (!services->address) {
-    return tl::unexpected(services->address.error());
+Result<> Node::start_shards() {
+  const Result<std::vector<ShardThread>> threads = start_threads();
+  Result<std::vector<ShardOptions>> shard_options = threads.and_then(
+      [&](const auto&) { return make_shard_options(options_, layout_.shards, threads->size()); });
+  if (!shard_options) {
+    return tl::unexpected(shard_options.error());
   }
-  services_ = std::move(services);
-  services_->session.emplace(
-      ManagerSession::Parts{services_->context, services_->identity, services_->transport,
-                            services_->replicas, services_->announcer, services_->peer_monitor},
-      options_, [this](const Error& error) { report_fatal_error(error); });
-  services_->context.on_status_change = [this](MemberId member_id) {
-    services_->session->report_replica(member_id);
-  };
+  link_ = std::make_unique<LinkMultiplexer>(runtime_, options_.manager_addresses,
+                                            layout_.shards.size());
+  const FormatVersion version = runtime_.versions.get_cluster_version();
+  for (uint32_t index = 0; index < layout_.shards.size(); ++index) {
+    const Mailbox<Node> node = registration_.get_mailbox();
+    Shard::Handlers handlers{
+        .on_version_rise =
+            [node](FormatVersion risen_version) {
+              node.post([risen_version](Node& self) {
+                self.runtime_.versions.raise_cluster_version(risen_version);
+              });
+            },
+        .on_store_failure =
+            [node, index](const Error& error) {
+              node.post([index, error](Node& self) { self.spread_store_failure(index, error); });
+            },
+        .on_fatal_error =
+            [node, prefix = layout_.shards.size() > 1 ? fmt::format("shard {}: ", index)
+                                                      : ""](const Error& error) {
+              node.post([named_error = Error{error.code, prefix + error.message}](Node& self) {
+                self.report_fatal_error(named_error);
+              });
+            }};
+    const ShardThread& thread = (*threads)[index % threads->size()];
+    shards_.add_instance(thread.thread, [&](Runtime runtime) {
+      runtime.versions.raise_cluster_version(version);
+      auto shard = std::make_unique<Shard>(runtime, thread.device, layout_.shards[index],
+                                           thread.scheduler, std::move((*shard_options)[index]),
+                                           link_->get_mailbox(), std::move(handlers));
+      inspected_shards_.push_back(shard.get());
+      return shard;
+    });
+  }
+  version_subscription_ = runtime_.versions.subscribe_to_rise([this] { spread_cluster_version(); });
   return {};
 }
 
-void Node::handle_store_failure(const Error& error) {
-  spdlog::error("the store is out of service: {}", error.message);
-  // A process that has lost its store must not hold the node's registration.
-  if (!services_ || error.code == ErrorCode::kAlreadyExists) {
-    report_fatal_error(error);
+// It runs inside the rise, so each shard has the version before the manager's next message.
+void Node::spread_cluster_version() {
+  shards_.broadcast([version = runtime_.versions.get_cluster_version()](Shard& shard) {
+    shard.raise_cluster_version(version);
+  });
+}
+
+void Node::spread_store_failure(uint32_t shard_index, const Error& error) {
+  if (layout_.shards.size() == 1 || std::exchange(has_store_failed_, true)) {
     return;
   }
-  services_->replicas.stop_replicas();
-  // The reset makes clients resend at once what the members will never answer.
-  services_->transport.close_accepted_channels();
-  services_->session->report_store_failure(error);
+  count_rare_path<"node.store_failure_spread">();
+  shards_.broadcast(
+      [device_error = Error{error.code, fmt::format("shard {}: {}", shard_index, error.message)}](
+          Shard& shard) { shard.fail_store(device_error); });
 }
 
 void Node::report_fatal_error(const Error& error) {

@@ -46,6 +46,13 @@ bool NodeIdentity::set_peer_address(const PeerAddress& peer) {
   return std::exchange(*entry, peer) != peer;
 }
 
+void NodeIdentity::remove_peer(NodeId peer_id) {
+  const auto peer = std::ranges::lower_bound(peers, peer_id, {}, &PeerAddress::node_id);
+  if (peer_id < get_highest_peer_id() && peer->node_id == peer_id) {
+    peers.erase(peer);
+  }
+}
+
 bool NodeIdentity::record_deleted_member(MemberId member_id) {
   // The saved id is in the block of the highest, and a manager skips more than a block above it.
   constexpr MemberId kIdsPerBlock = MemberId{1} << 20;

@@ -52,6 +52,8 @@ struct NodeIdentity {
   NodeId get_highest_peer_id() const { return peers.empty() ? 0 : peers.back().node_id; }
   // Returns true if `peer` is new or different.
   bool set_peer_address(const PeerAddress& peer);
+  // Does nothing to the highest id.
+  void remove_peer(NodeId peer_id);
   // Returns true if the identity must be saved, which is about once for each leadership.
   bool record_deleted_member(MemberId member_id);
   // Empty if the node is unknown or has no rack label.

@@ -12,11 +12,12 @@ struct NodeOptions {
   std::string name;
   std::string host;
   std::string rack;
-  std::string listen_address;
+  std::string listen_address;      // Of shard 0. See kShardPortInterval.
   std::string advertised_address;  // Empty advertises the bound address.
   std::vector<std::string> manager_addresses;
   std::vector<std::string> ticket_keys;  // They verify the gateways' access tickets.
   bool format_if_blank = true;
+  uint32_t format_shard_count = 1;
   // One pass over all stored data takes at least this long.
   Duration scrub_interval = 24h * 7;
   // Memory for applied entries that lagging members have yet to receive.
@@ -30,6 +31,9 @@ struct NodeOptions {
   bool wait_for_all_copies = false;
   std::string location = "an unknown host";  // Names this process if it is refused as a duplicate.
   uint64_t file_identity = 0;                // See read_file_identity().
+  // For operators.
+  std::string device_path;
+  std::string device_serial;
 };
 
 }  // namespace steadydisk

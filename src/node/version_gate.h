@@ -1,7 +1,5 @@
 #pragma once
 
-#include <spdlog/spdlog.h>
-
 #include <memory>
 #include <string>
 #include <vector>
@@ -10,22 +8,22 @@
 
 namespace steadydisk {
 
-// Holds back the members of a store of version 1, whose protocol this release lacks, until a
-// manager reports a higher cluster version. The node must not raise the version itself, because its
-// peers would adopt it.
+// Holds back a store until a manager reports `min_version`. The node must not raise the version
+// itself, because its peers would adopt it.
 class VersionGate {
  public:
   // `on_rise` may destroy the gate.
   VersionGate(Runtime runtime, const std::vector<std::string>& manager_addresses,
-              ClusterId cluster_id, Callback<> on_rise)
+              ClusterId cluster_id, FormatVersion min_version, Callback<> on_rise)
       : on_rise_(std::move(on_rise)),
         timer_(runtime.loop),
-        subscription_(runtime.versions.subscribe_to_rise(
-            [this] { timer_.start(0ns, [this] { std::exchange(on_rise_, {})(); }); })),
+        subscription_(runtime.versions.subscribe_to_rise([this, runtime, min_version] {
+          if (runtime.versions.get_cluster_version() >= min_version) {
+            timer_.start(0ns, [this] { std::exchange(on_rise_, {})(); });
+          }
+        })),
         link_(runtime, manager_addresses,
-              {[this, cluster_id] { send_query(cluster_id); }, [](const proto::FromManager&) {}}) {
-    spdlog::warn("the store has cluster_version=1, and waits for `steadydisk upgrade finalize`");
-  }
+              {[this, cluster_id] { send_query(cluster_id); }, [](const proto::FromManager&) {}}) {}
 
  private:
   void send_query(ClusterId cluster_id) {

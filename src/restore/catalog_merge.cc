@@ -213,7 +213,8 @@ class CatalogMerge {
   bool is_disk_replaced(uint32_t node_id) const {
     const proto::NodeRecord& node = catalog_.nodes[node_id - 1];
     return !node.name().empty() && std::ranges::any_of(inventory_.nodes, [&](const auto& entry) {
-      return entry.second.registration.name() == node.name();
+      const proto::RegisterNode& other = entry.second.registration;
+      return other.name() == node.name() && other.shard_index() == node.shard_index();
     });
   }
 

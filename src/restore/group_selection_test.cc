@@ -25,6 +25,7 @@ class GroupSelectionTest : public testing::Test {
     cluster.set_next_id(1000);
     for (uint32_t id = 1; id <= 9; ++id) {
       catalog.nodes.emplace_back().set_store_id(id);
+      catalog.nodes.back().set_name(std::to_string(id));
     }
     records.volume.set_is_ready(true);
     records.volume.set_size_bytes(4096);

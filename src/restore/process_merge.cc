@@ -45,6 +45,7 @@ void merge_nodes(std::vector<proto::NodeRecord>& nodes, const ClusterInventory& 
       proto::NodeRecord& record = nodes[request.node_id() - 1];
       record.set_store_id(store_id);
       record.set_name(request.name());
+      record.set_shard_index(request.shard_index());
       record.set_host(request.host());
       record.set_address(request.address());
     }

@@ -12,18 +12,24 @@ constexpr Duration kHealTimeout = 240s;
 constexpr Duration kBackupPollInterval = 200us;
 constexpr Duration kStablePeriod = 7s;  // Above the duration of a merge.
 
-Scenario draw_restore_scenario(Random& random) {
-  return {.node_count = draw_between(random, 4, 8),
-          .device_size = 32 << 20,
-          .log_cache_bytes = 256 << 10,
-          .scrub_interval = 24h,
-          .disk_latency = {20us, 200us}};
+Scenario draw_restore_scenario(Random& random, bool has_shards) {
+  Scenario scenario{.node_count = draw_between(random, 4, 8),
+                    .device_size = 32 << 20,
+                    .log_cache_bytes = 256 << 10,
+                    .scrub_interval = 24h,
+                    .disk_latency = {20us, 200us}};
+  if (has_shards) {
+    draw_shards(random, scenario);
+  }
+  return scenario;
 }
 
 class RestoreSimulation {
  public:
-  RestoreSimulation(uint64_t seed, spdlog::level::level_enum log_level)
-      : world_(seed), log_(world_, log_level) {
+  RestoreSimulation(uint64_t seed, spdlog::level::level_enum log_level, bool has_shards)
+      : world_(seed),
+        log_(world_, log_level),
+        scenario_(draw_restore_scenario(random_, has_shards)) {
     log_.set_cluster(&cluster_);
   }
   ~RestoreSimulation() { log_.set_cluster(nullptr); }
@@ -162,7 +168,7 @@ class RestoreSimulation {
   SimulatedWorld world_;
   SimulationLog log_;
   Random& random_ = world_.get_random("restore_simulation");
-  Scenario scenario_ = draw_restore_scenario(random_);
+  Scenario scenario_;
   ViolationLog violations_;
   Cluster cluster_{world_, scenario_, violations_};
   RestoreWorkload workload_{cluster_, violations_};
@@ -172,8 +178,9 @@ class RestoreSimulation {
 
 }  // namespace
 
-SimulationResult run_restore_simulation(uint64_t seed, spdlog::level::level_enum log_level) {
-  return RestoreSimulation(seed, log_level).run_scenario();
+SimulationResult run_restore_simulation(uint64_t seed, spdlog::level::level_enum log_level,
+                                        bool has_shards) {
+  return RestoreSimulation(seed, log_level, has_shards).run_scenario();
 }
 
 }  // namespace steadydisk::sim

@@ -24,6 +24,7 @@
 #include "sim/restore_simulation.h"
 #include "sim/workload/clone_injector.h"
 #include "sim/workload/fault_injector.h"
+#include "sim/workload/shard_injector.h"
 #include "sim/workload/upgrade_driver.h"
 
 namespace steadydisk::sim {
@@ -192,6 +193,12 @@ class Simulation {
         clones.emplace(cluster_, clone_process_, violations_);
       }
       const FaultInjector faults(cluster_, workload_, damage, round);
+      // A clone rightly replaces an original that has stopped.
+      std::optional<ShardInjector> shard_faults;
+      if (scenario_.has_feature(Feature::kShards) && !clones &&
+          round.damage != Damage::kRecentDisk) {
+        shard_faults.emplace(cluster_, damage, round);
+      }
       if (is_upgrading && round.damage != Damage::kRecentDisk) {
         upgrade_.start_steps(damage, round.duration);
       }
@@ -412,7 +419,7 @@ class Simulation {
 SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_level,
                                 const FeatureSet& required_features) {
   if (required_features.contains(Feature::kCatalogRestores)) {
-    return run_restore_simulation(seed, log_level);
+    return run_restore_simulation(seed, log_level, required_features.contains(Feature::kShards));
   }
   return Simulation(seed, log_level, required_features).run_scenario();
 }

@@ -32,6 +32,10 @@ struct StoreMemoryBudget {
                               uint64_t resident_bytes) const;
 };
 
+// The process's budget. Fails with kInvalidArgument unless it is from `min_bytes` to
+// `options.host_bytes`.
+Result<uint64_t> choose_memory_budget(const MemoryOptions& options, uint64_t min_bytes,
+                                      uint64_t default_bytes);
 // Fails with kInvalidArgument if the budget exceeds `options.host_bytes`, or leaves too little for
 // the maps.
 Result<StoreMemoryBudget> plan_memory_budget(const MemoryOptions& options,

@@ -24,6 +24,12 @@ class FileDevice final : public Device {
   // blank copy-on-write file.
   static Result<std::unique_ptr<FileDevice>> open(UringEventLoop& loop, const std::string& path);
 
+  // A handle for the thread of `loop`, which shares the file and its lock. Any thread may call it.
+  std::unique_ptr<FileDevice> share_with(UringEventLoop& loop) const {
+    return std::unique_ptr<FileDevice>(
+        new FileDevice(loop, path_, file_, size_, lock_id_, is_memory_backed_));
+  }
+
   uint64_t get_size() const override { return size_; }
   uint64_t get_lock_id() const override { return lock_id_; }
   void read(uint64_t offset, Buffer destination, Completion on_done) override;

@@ -61,6 +61,7 @@ def assert_cluster_removed(directory):
 @pytest.mark.parametrize("arguments, expected_phase, has_snapshots", [
     (["storm"], "rebuild", True),
     (["storm-disk", "--victim", "slow", "--pause-second-node"], "rebuild", True),
+    (["dense"], "rebuild", True),
     (["failover"], "after_pauses", False),
     (["snapshots"], "read_oldest_snapshot", True),
     (["aged"], "rebuild", True),

@@ -46,6 +46,7 @@ CONFIGURATIONS = {
     "gateway_loops": "gateway_loops.pml MAX_INDEX=4",
     "cancellation": "cancellation.pml CONNECTION_LOOP_COUNT=1 WITHOUT_BARRIER",
     "cancellation_barrier": "cancellation.pml CONNECTION_LOOP_COUNT=2",
+    "shard_marks": "shard_marks.pml",
     "spare": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2",
     "spare_three_terms": f"{SPARE} MAX_TERM=3 MAX_INDEX=1",
     "spare_second_term": f"{SPARE} MAX_TERM=3 MAX_INDEX=2 HEDGED_TERM=2 MAX_RESTART_COUNT=1",
@@ -248,6 +249,9 @@ RULE_CONFIGURATIONS = {
     "ROLLBACK_DROPS_INHERITED_FORMER_DISKS": "former_disk",
     "NODE_KEEPS_ONLY_VERIFIED_LIST": "former_disk",
     "LEADER_MERGES_LIST_OF_NODE": "former_disk",
+    "EACH_SHARD_HAS_ITS_MARK": "shard_marks",
+    "VERDICT_PRECEDES_START_COUNT": "shard_marks",
+    "DEVICE_FAILURE_STOPS_EACH_STORE": "shard_marks",
 }
 
 PROPERTY_VIOLATION = re.compile(

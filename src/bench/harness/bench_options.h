@@ -20,6 +20,7 @@ struct BenchOptions {
   std::optional<std::filesystem::path> log_directory;
   uint64_t seed = 1;
   std::optional<uint32_t> thread_count;             // Of the load generator.
+  std::optional<uint32_t> shard_count;              // Of each node, in the dense scenario.
   std::optional<uint32_t> night_count;              // Of snapshots, in the control-plane scenario.
   std::map<std::string, std::string> peer_drivers;  // By peer name, in the speed scenario.
   double load_factor = 1;                  // Multiplies the request rate, in the storm scenario.

@@ -130,6 +130,7 @@ void ClusterRun::start_cluster() {
                    {"seed", options_.seed},
                    {"directory", parent.string()},
                    {"node_count", shape_.node_count},
+                   {"shard_count", shape_.shard_count},
                    {"node_capacity", format_size(shape_.capacity_bytes)},
                    {"device_profile", shape_.device_profile},
                    {"tls", options_.has_tls},
@@ -169,6 +170,7 @@ void ClusterRun::start_cluster() {
                          shape_.device_profile, directory_.string()));
   const ClusterOptions cluster_options{.node_count = shape_.node_count,
                                        .nodes_per_host = shape_.nodes_per_host,
+                                       .shard_count = shape_.shard_count,
                                        .rack_count = shape_.rack_count,
                                        .gateway_count = shape_.gateway_count,
                                        .capacity_bytes = store_bytes,

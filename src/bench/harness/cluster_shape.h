@@ -15,6 +15,7 @@ inline constexpr Duration kPhaseDuration = 30s;
 struct ClusterShape {
   uint32_t node_count = 0;
   uint32_t nodes_per_host = 1;
+  uint32_t shard_count = 1;
   uint32_t rack_count = 0;
   uint64_t capacity_bytes = 0;  // Of each node.
   // If not zero, the stores are sparse files, each of which is expected to need this much.

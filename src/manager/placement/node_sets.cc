@@ -5,40 +5,46 @@
 #include <algorithm>
 #include <string_view>
 
+#include "manager/state/node_shards.h"
+
 namespace steadydisk {
 
-void NodeSets::assign_nodes(const std::deque<NodeState>& nodes) {
-  absl::flat_hash_map<std::string_view, std::vector<NodeId>> node_ids_by_host;
-  size_t node_count = 0;
-  for (const NodeState& node : nodes) {
-    if (!node.record.is_replaced()) {
-      node_ids_by_host[node.record.host()].push_back(node.record.id());
-      ++node_count;
-    }
+bool NodeSets::Position::overlaps(Position other) const {
+  return index * other.count < (other.index + 1) * count &&
+         other.index * count < (index + 1) * other.count;
+}
+
+void NodeSets::assign_nodes(const std::deque<NodeState>& states) {
+  const std::vector<std::vector<const NodeState*>> nodes = list_shards_by_node(states);
+  absl::flat_hash_map<std::string_view, std::vector<size_t>> node_indexes_by_host;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    node_indexes_by_host[nodes[index].front()->record.host()].push_back(index);
   }
-  positions_.assign(nodes.size(), {});
-  if (node_count < 2 * kMinSetSize) {
-    return;
-  }
-  for (const auto& [host, node_ids] : node_ids_by_host) {
-    const size_t nodes_per_set = (kMinSetSize * node_ids.size() + node_count - 1) / node_count;
-    const auto set_count = static_cast<uint32_t>(node_ids.size() / nodes_per_set);
-    for (size_t index = 0; index < node_ids.size(); ++index) {
-      positions_[node_ids[index] - 1] = {static_cast<uint32_t>(index * set_count / node_ids.size()),
-                                         set_count};
+  positions_.assign(states.size(), {});
+  for (const auto& [host, indexes] : node_indexes_by_host) {
+    const size_t nodes_per_set = (kMinSetSize * indexes.size() + nodes.size() - 1) / nodes.size();
+    const auto set_count =
+        static_cast<uint32_t>(nodes.size() < 2 * kMinSetSize ? 1 : indexes.size() / nodes_per_set);
+    for (size_t index = 0; index < indexes.size(); ++index) {
+      const std::vector<const NodeState*>& shards = nodes[indexes[index]];
+      const Position device{static_cast<uint32_t>(index * set_count / indexes.size()), set_count};
+      for (uint32_t shard = 0; shard < shards.size(); ++shard) {
+        positions_[shards[shard]->record.id() - 1] = {
+            device, {shard, static_cast<uint32_t>(shards.size())}};
+      }
     }
   }
 }
 
 bool NodeSets::is_in_set(NodeId node_id, std::span<const NodeId> peer_node_ids) const {
   // One peer decides, so that replacements return a group that spans sets to one of them.
-  Position group;
+  Positions group;
   for (const NodeId id : peer_node_ids) {
-    group = std::ranges::max(group, get_position(id), {}, &Position::count);
+    group.device = std::ranges::max(group.device, get_positions(id).device, {}, &Position::count);
+    group.shard = std::ranges::max(group.shard, get_positions(id).shard, {}, &Position::count);
   }
-  const Position node = get_position(node_id);
-  return node.index * group.count < (group.index + 1) * node.count &&
-         group.index * node.count < (node.index + 1) * group.count;
+  const Positions node = get_positions(node_id);
+  return node.device.overlaps(group.device) && node.shard.overlaps(group.shard);
 }
 
 }  // namespace steadydisk

@@ -21,6 +21,7 @@ class PlacementTest : public testing::Test {
       NodeState& node = nodes_.emplace_back();
       node.liveness = NodeState::Liveness::kUp;
       node.record.set_id(index + 1);
+      node.record.set_name(std::to_string(index));
       node.record.set_host(std::to_string(index % host_count));
       node.record.set_rack(rack_count == 0 ? "" : std::to_string(index % rack_count));
       node.record.set_capacity_bytes(kCapacity);

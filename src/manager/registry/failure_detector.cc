@@ -58,22 +58,22 @@ bool is_silence_widespread(const ClusterState& state) {
   };
   absl::flat_hash_set<std::string_view> hosts;
   absl::flat_hash_set<std::string_view> live_hosts;
-  size_t node_count = 0;
-  size_t silent_node_count = 0;
+  absl::flat_hash_set<std::string_view> names;  // The shards of a node count once.
+  absl::flat_hash_set<std::string_view> silent_names;
   for (const NodeState& node : state.get_nodes()) {
     if (node.record.is_replaced() || (node.voter_count == 0 && !node.is_up())) {
       continue;
     }
-    ++node_count;
+    names.insert(node.record.name());
     hosts.insert(node.record.host());
     if (is_silent(node)) {
-      ++silent_node_count;
+      silent_names.insert(node.record.name());
     } else {
       live_hosts.insert(node.record.host());
     }
   }
   const size_t silent_host_count = hosts.size() - live_hosts.size();
-  return exceeds_limit(silent_node_count, node_count) ||
+  return exceeds_limit(silent_names.size(), names.size()) ||
          (silent_host_count > 2 && exceeds_limit(silent_host_count, hosts.size()));
 }
 
@@ -106,6 +106,11 @@ void set_liveness(const LeaderContext& context, NodeState& node, NodeState::Live
     return;
   }
   const bool was_down = node.is_down();
+  // The first report to a new leader, or its timeout, says nothing about when the state began.
+  if (node.state_unix_seconds != 0 || was_down || node.is_up()) {
+    const bool is_same_state = !node.is_up() && liveness == NodeState::Liveness::kDown;
+    node.state_unix_seconds = is_same_state ? node.state_unix_seconds : context.get_unix_seconds();
+  }
   node.liveness = liveness;
   node.last_absence_time = context.get_time();
   if (node.is_down()) {
@@ -319,8 +324,8 @@ void FailureDetector::detect_mass_failure() {
 // A new leader always starts in a mass failure, but if its nodes have only reconnected, the last
 // silent hosts are ordinary failures.
 bool FailureDetector::track_outage() {
-  size_t node_count = 0;
-  size_t affected_count = 0;
+  absl::flat_hash_set<std::string_view> names;  // The shards of a node count once.
+  absl::flat_hash_set<std::string_view> affected_names;
   for (size_t index = 0; index < initial_start_counts_.size(); ++index) {
     const NodeState& node = context_.state.get_nodes()[index];
     std::optional<uint64_t>& start_count = initial_start_counts_[index];
@@ -328,11 +333,13 @@ bool FailureDetector::track_outage() {
       start_count.reset();
     }
     if (node.voter_count > 0 && !node.record.is_replaced()) {
-      ++node_count;
-      affected_count += start_count ? 0 : 1;
+      names.insert(node.record.name());
+      if (!start_count) {
+        affected_names.insert(node.record.name());
+      }
     }
   }
-  return affected_count > 2 && 3 * affected_count > node_count;
+  return affected_names.size() > 2 && 3 * affected_names.size() > names.size();
 }
 
 void FailureDetector::sample_statistics() {

@@ -12,41 +12,71 @@ namespace {
 constexpr Duration kClaimTimeout = 60s;
 
 // True if the store of `node` has no member that its peers address by the node's id.
-bool can_yield_id(const NodeState& node, const std::string& claimant_name) {
-  return node.record.is_replaced() || node.record.name() == claimant_name ||
+bool can_yield_id(const NodeState& node, const ShardRegistrations& claimant) {
+  return node.record.is_replaced() || is_predecessor(claimant, node.record) ||
          (node.is_up() && node.replicas.empty() && node.creation_request_times.empty());
 }
 
 }  // namespace
 
-NodeState* NodeIdAllocator::allocate_node(const proto::RegisterNode& request, Duration wait_time,
-                                          absl::FunctionRef<void(NodeState&)> disconnect) {
-  if (request.cluster_id() == 0 || request.node_id() == 0) {
-    return confirm_node_count(request.name(), wait_time) ? &state_.add_node() : nullptr;
+bool NodeIdAllocator::allocate_nodes(const ShardRegistrations& shards, Duration wait_time,
+                                     absl::FunctionRef<void(NodeState&)> disconnect) {
+  // Each store that needs an id, with the id that it reclaims, or zero.
+  std::vector<std::pair<uint64_t, NodeId>> allocations;
+  bool must_wait = false;
+  for (const proto::RegisterNode* request : shards) {
+    const auto has_store = [&](const NodeState& node) {
+      return node.record.store_id() == request->store_id();
+    };
+    if (std::ranges::any_of(state_.get_nodes(), has_store)) {
+      continue;
+    }
+    NodeId claimed_id = request->cluster_id() == 0 ? 0 : request->node_id();
+    if (claimed_id == 0) {
+      must_wait |= !confirm_node_count(request->name(), wait_time);
+    } else if (NodeState& holder = state_.get_node(claimed_id); !can_yield_id(holder, shards)) {
+      reclaimer_.request_drain(holder);
+      must_wait |= wait_time < kClaimTimeout;
+      claimed_id = 0;
+    }
+    allocations.emplace_back(request->store_id(), claimed_id);
   }
-  NodeState& node = state_.get_node(request.node_id());
-  if (!can_yield_id(node, request.name())) {
-    reclaimer_.request_drain(node);
-    return wait_time < kClaimTimeout ? nullptr : &state_.add_node();
+  if (must_wait || allocations.empty()) {
+    return !must_wait;
   }
+  // The records of the shards, of their ids' former holders, and of their predecessors.
+  state_.get_writer().reserve_changes(
+      2 * shards.size() + std::ranges::count_if(state_.get_nodes(), [&](const NodeState& node) {
+        return is_predecessor(shards, node.record);
+      }));
+  for (const auto& [store_id, claimed_id] : allocations) {
+    NodeState& node = claimed_id == 0 ? state_.add_node() : state_.get_node(claimed_id);
+    if (claimed_id != 0) {
+      disconnect(node);
+      move_holder(node, shards);
+    }
+    node.record.set_store_id(store_id);
+  }
+  return true;
+}
+
+// Gives the store of `node` a new id, and leaves `node` without a store.
+void NodeIdAllocator::move_holder(NodeState& node, const ShardRegistrations& claimant) {
   count_rare_path<"manager.node_id_reclaimed">();
-  disconnect(node);
   proto::NodeRecord& moved = state_.add_node().record;
   const NodeId new_id = moved.id();
   moved = node.record;
   moved.set_id(new_id);
-  moved.set_is_replaced(moved.is_replaced() || moved.name() == request.name());
+  moved.set_is_replaced(moved.is_replaced() || is_predecessor(claimant, moved));
   // A node adopts an id with a new start count. The claimant's counts continue above the former
   // holder's, so it creates none of that store's members.
   moved.clear_recent_starts();
   state_.get_nodes().back().liveness = NodeState::Liveness::kDown;
   proto::NodeRecord record;
-  record.set_id(request.node_id());
+  record.set_id(node.record.id());
   *record.mutable_recent_starts() = node.record.recent_starts();
   node.record = std::move(record);
-  state_.get_writer().reserve_changes(3);  // With the claimant's record and its predecessor's.
   state_.get_writer().put_record(moved);
-  return &node;
 }
 
 // Each registration names the node's highest peer id, and a higher one than the catalog's starts a

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "manager/registry/node_id_reclaimer.h"
+#include "manager/registry/registration.h"
 
 namespace steadydisk {
 
@@ -14,12 +15,14 @@ class NodeIdAllocator {
   NodeIdAllocator(ClusterState& state, NodeIdReclaimer& reclaimer)
       : state_(state), reclaimer_(reclaimer) {}
 
-  // Returns the node for a store that the catalog does not list, or null if the store must wait.
-  // A registered node whose id the store reclaims gets a new one, and `disconnect` is called first.
-  NodeState* allocate_node(const proto::RegisterNode& request, Duration wait_time,
-                           absl::FunctionRef<void(NodeState&)> disconnect);
+  // Gives a NodeState to each of `shards` that the catalog does not list, or to none, and returns
+  // false, if one of them must wait. A registered node whose id a store reclaims gets a new one,
+  // and `disconnect` is called first.
+  bool allocate_nodes(const ShardRegistrations& shards, Duration wait_time,
+                      absl::FunctionRef<void(NodeState&)> disconnect);
 
  private:
+  void move_holder(NodeState& node, const ShardRegistrations& claimant);
   bool confirm_node_count(const std::string& name, Duration wait_time);
 
   ClusterState& state_;

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "base/shard_limits.h"
 #include "control/control_frame.h"
 #include "control/file_identity.h"
 #include "manager/registry/failure_detector.h"
@@ -78,6 +80,15 @@ Result<> refuse_replaced_process(const proto::NodeRecord& record,
                       record.name(), record.address());
   }
   return {};
+}
+
+// A shard that `format --extend` has added takes part in its node's drain or maintenance.
+void inherit_mode(const LeaderContext& context, const NodeState& first_shard, NodeState& shard) {
+  shard.record.set_is_draining(first_shard.record.is_draining() &&
+                               !first_shard.record.is_drained_for_id());
+  if (first_shard.is_in_maintenance()) {
+    set_maintenance_end(context, shard, first_shard.maintenance_end_time);
+  }
 }
 
 void raise_mark(NodeState& node, const proto::StoreMark& mark) {
@@ -176,6 +187,38 @@ NodeState* NodeRegistry::find_node(ConnectionId id) {
   return found == node_ids_.end() ? nullptr : &context_.state.get_node(found->second);
 }
 
+NodeState* NodeRegistry::find_store(uint64_t store_id) {
+  std::deque<NodeState>& nodes = context_.state.get_nodes();
+  const auto node = std::ranges::find(
+      nodes, store_id, [](const NodeState& other) { return other.record.store_id(); });
+  return node == nodes.end() ? nullptr : &*node;
+}
+
+Result<> NodeRegistry::validate_shards(const ShardRegistrations& shards) const {
+  const proto::RegisterNode& first = *shards.front();
+  if (shards.size() > kMaxShardCount ||
+      (shards.size() > 1 && context_.state.get_cluster_version() < kShardVersion)) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "node '{}' has {} shards, which cluster_version={} does not admit",
+                      first.name(), shards.size(), context_.state.get_cluster_version());
+  }
+  std::set<uint64_t> store_ids;
+  for (const proto::RegisterNode* shard : shards) {
+    if (shard->shard_index() != store_ids.size() || !store_ids.insert(shard->store_id()).second ||
+        shard->name() != first.name() || shard->host() != first.host() ||
+        shard->rack() != first.rack()) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "shard {} of node '{}' is out of order, repeats a store or has other labels",
+          shard->shard_index(), first.name());
+    }
+    if (Result<> valid = validate_registration(*shard); !valid) {
+      return valid;
+    }
+  }
+  return {};
+}
+
 Result<> NodeRegistry::validate_registration(const proto::RegisterNode& request) const {
   if (request.cluster_id() != 0 && request.cluster_id() != context_.state.get_cluster_id()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -185,7 +228,8 @@ Result<> NodeRegistry::validate_registration(const proto::RegisterNode& request)
   if (request.name().empty() || request.host().empty() || request.address().empty() ||
       request.capacity_bytes() == 0 ||
       std::max({request.name().size(), request.host().size(), request.rack().size(),
-                request.address().size()}) > kMaxLabelLength) {
+                request.address().size(), request.device_path().size(),
+                request.device_serial().size()}) > kMaxLabelLength) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a node needs a capacity, and a name, host and address of 1 to {} bytes "
                       "(name='{}' host='{}' rack='{}' address='{}' capacity_bytes={})",
@@ -221,72 +265,117 @@ Result<> NodeRegistry::validate_host_change(const NodeState& node, const std::st
   return {};
 }
 
-Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::RegisterNode& request,
-                                              Instant arrival_time) {
-  if (Result<> valid = validate_registration(request); !valid) {
-    return tl::unexpected(valid.error());
-  }
-  NodeState* node = nullptr;
-  NodeState* predecessor = nullptr;
-  for (NodeState& candidate : context_.state.get_nodes()) {
-    if (candidate.record.store_id() == request.store_id()) {
-      if (candidate.record.is_removed()) {
-        return make_error(
-            ErrorCode::kNotFound,
-            "node '{}' was removed from the cluster; erase its store to join it again",
-            candidate.record.name());
-      }
-      if (Result<> valid = refuse_replaced_process(candidate.record, request); !valid) {
+// The registration must win against the process of each store that it lists or replaces.
+Result<Admission> NodeRegistry::arbitrate_stores(const ShardRegistrations& shards,
+                                                 Instant arrival_time) {
+  for (NodeState& holder : context_.state.get_nodes()) {
+    const proto::NodeRecord& record = holder.record;
+    const proto::RegisterNode* request = find_listed_store(shards, record);
+    if (request != nullptr && record.is_removed()) {
+      return make_error(ErrorCode::kNotFound,
+                        "node '{}' was removed from the cluster; erase its store to join it again",
+                        record.name());
+    }
+    if (request != nullptr) {
+      if (Result<> valid = refuse_replaced_process(record, *request); !valid) {
         return tl::unexpected(valid.error());
       }
-      node = &candidate;
-    } else if (candidate.record.name() == request.name() && !candidate.record.is_replaced()) {
-      predecessor = &candidate;
+    } else if (is_predecessor(shards, record)) {
+      request = shards[std::min<size_t>(record.shard_index(), shards.size() - 1)];
     } else {
       continue;
     }
-    Result<Admission> admission = arbitrate_identity(
-        candidate.presence, candidate.record.name(), request.session_id(), arrival_time,
-        context_.get_time(), context_.options.node_timeout, "address " + request.address(),
-        candidate.record.address() != request.address());
+    Result<Admission> admission =
+        arbitrate_identity(holder.presence, record.name(), request->session_id(), arrival_time,
+                           context_.get_time(), context_.options.node_timeout,
+                           "address " + request->address(), record.address() != request->address());
     if (admission != Admission::kAdmitted) {
       return admission;
     }
   }
-  if (node != nullptr && is_unconfirmed_copy(node->record, request)) {
-    node->waiting_copy = {request.file_identity(), context_.get_time() + kWaitingCopyTimeout};
+  return Admission::kAdmitted;
+}
+
+Result<> NodeRegistry::validate_stores(const ShardRegistrations& shards) {
+  const proto::RegisterNode& first = *shards.front();
+  size_t new_store_count = 0;
+  bool is_copy = false;
+  Result<> result;
+  for (const proto::RegisterNode* request : shards) {
+    NodeState* node = find_store(request->store_id());
+    if (node == nullptr) {
+      ++new_store_count;
+    } else if (is_unconfirmed_copy(node->record, *request)) {
+      node->waiting_copy = {request->file_identity(), context_.get_time() + kWaitingCopyTimeout};
+      is_copy = true;
+    } else if (result) {
+      result = validate_host_change(*node, request->host());
+    }
+  }
+  if (is_copy) {
     return make_error(
         ErrorCode::kUnavailable,
         "the store of node '{0}' at address {1} is a copy; if the original stopped for "
         "good before it was copied, run `node confirm-move {0}`",
-        node->record.name(), request.address());
+        first.name(), first.address());
   }
-  if (node == nullptr) {
-    if (const size_t limit = context_.options.limits.node_count;
-        context_.state.get_nodes().size() >= limit) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "node '{}' cannot join: the cluster has had {} stores, and the limit is {}",
-                        request.name(), context_.state.get_nodes().size(), limit);
-    }
-    node = id_allocator_.allocate_node(request, context_.get_time() - arrival_time,
-                                       [&](NodeState& former) {
-                                         disconnect_node(former);
-                                         context_.state.clear_reports(former);
-                                       });
-    if (node == nullptr) {
-      return Admission::kUndecided;
-    }
-    predecessor = predecessor == node ? nullptr : predecessor;
-  } else if (Result<> valid = validate_host_change(*node, request.host()); !valid) {
+  const std::deque<NodeState>& nodes = context_.state.get_nodes();
+  const ClusterLimits& limits = context_.options.limits;
+  if (new_store_count > 0 && nodes.size() + new_store_count > limits.node_id_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "node '{}' cannot join: the cluster has had {} stores, and the limit is {}",
+                      first.name(), nodes.size(), limits.node_id_count);
+  }
+  const size_t other_count = std::ranges::count_if(nodes, [&](const NodeState& node) {
+    return !node.record.is_replaced() && node.record.name() != first.name();
+  });
+  if (new_store_count > 0 && other_count + shards.size() > limits.node_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "node '{}' cannot join: the cluster has {} other stores, and the limit is {}",
+                      first.name(), other_count, limits.node_count);
+  }
+  return result;
+}
+
+// Nothing changes until every shard can be admitted.
+Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::RegisterNode& request,
+                                              Instant arrival_time) {
+  const ShardRegistrations shards = list_shard_registrations(request);
+  Result<Admission> admission =
+      validate_shards(shards).and_then([&] { return arbitrate_stores(shards, arrival_time); });
+  if (admission != Admission::kAdmitted) {
+    return admission;
+  }
+  if (Result<> valid = validate_stores(shards); !valid) {
     return tl::unexpected(valid.error());
   }
-  if (predecessor != nullptr) {
-    count_rare_path<"manager.store_replaced">();
-    spdlog::warn("node '{}' has a different store; the members of node_id={} are lost",
-                 request.name(), predecessor->record.id());
-    retire_node(*predecessor);
+  const NodeState* first_shard = find_store(request.store_id());
+  const bool is_same_device = first_shard != nullptr && !first_shard->record.is_replaced() &&
+                              first_shard->record.name() == request.name();
+  const bool have_ids = id_allocator_.allocate_nodes(shards, context_.get_time() - arrival_time,
+                                                     [&](NodeState& former) {
+                                                       disconnect_node(former);
+                                                       context_.state.clear_reports(former);
+                                                     });
+  if (!have_ids) {
+    return Admission::kUndecided;
   }
-  admit_node(*node, id, request);
+  for (NodeState& node : context_.state.get_nodes()) {
+    if (is_predecessor(shards, node.record)) {
+      count_rare_path<"manager.store_replaced">();
+      if (is_same_device) {
+        spdlog::warn(
+            "the device of node '{}' was rolled back to before its shard {} was added; the members "
+            "of node_id={} are lost",
+            request.name(), node.record.shard_index(), node.record.id());
+      } else {
+        spdlog::warn("node '{}' has a different store; the members of node_id={} are lost",
+                     request.name(), node.record.id());
+      }
+      retire_node(node);
+    }
+  }
+  admit_shards(id, shards);
   return Admission::kAdmitted;
 }
 
@@ -296,25 +385,33 @@ void NodeRegistry::remove_node(NodeState& node) {
 }
 
 // The copy learns of it when it registers again.
-Result<> NodeRegistry::confirm_move(NodeState& node) {
-  const bool has_waiting_copy = node.waiting_copy.deadline > context_.get_time();
-  const bool is_registered = node.presence.connection_id != 0 && !node.is_down();
-  if (has_waiting_copy && node.is_up()) {
-    return make_error(ErrorCode::kFailedPrecondition, "the original of node '{}' is still up",
-                      node.record.name());
+Result<> NodeRegistry::confirm_move(std::span<NodeState* const> shards) {
+  const std::string& name = shards.front()->record.name();
+  const auto waiting_shard = std::ranges::find_if(shards, [&](const NodeState* shard) {
+    return shard->waiting_copy.deadline > context_.get_time();
+  });
+  const auto runs_admitted_file = [](const NodeState* shard) {
+    return shard->presence.connection_id != 0 && !shard->is_down() &&
+           !shard->record.is_store_copy();
+  };
+  if (waiting_shard == shards.end() && std::ranges::all_of(shards, runs_admitted_file)) {
+    return {};  // As after an earlier confirmation.
   }
-  if (!has_waiting_copy && is_registered && !node.record.is_store_copy()) {
-    return {};  // The admitted file runs, as after an earlier confirmation.
-  }
-  if (!has_waiting_copy) {
+  if (waiting_shard == shards.end()) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "no copy of the store of node '{}' is waiting; start its node first",
-                      node.record.name());
+                      "no copy of the store of node '{}' is waiting; start its node first", name);
   }
-  spdlog::warn("the copied store of node '{}' now counts as moved", node.record.name());
-  node.record.set_file_identity(node.waiting_copy.file_identity);
-  node.record.clear_is_store_copy();
-  context_.state.get_writer().put_record(node.record);
+  if (std::ranges::any_of(shards, &NodeState::is_up)) {
+    return make_error(ErrorCode::kFailedPrecondition, "the original of node '{}' is still up",
+                      name);
+  }
+  spdlog::warn("the copied store of node '{}' now counts as moved", name);
+  context_.state.get_writer().reserve_changes(shards.size());
+  for (NodeState* shard : shards) {
+    shard->record.set_file_identity((*waiting_shard)->waiting_copy.file_identity);
+    shard->record.clear_is_store_copy();
+    context_.state.get_writer().put_record(shard->record);
+  }
   return {};
 }
 
@@ -358,18 +455,52 @@ void NodeRegistry::exchange_node_ids(NodeState& first, NodeState& second) {
   broadcast_directory_update();
 }
 
+std::vector<NodeState*> NodeRegistry::list_connected_shards(ConnectionId id) {
+  std::vector<NodeState*> shards;
+  while (NodeState* shard = find_node(get_shard_connection_id(id, shards.size()))) {
+    shards.push_back(shard);
+  }
+  return shards;
+}
+
 void NodeRegistry::disconnect_node(NodeState& node) {
   context_.server.close_connection(node.presence.connection_id);
-  node_ids_.erase(std::exchange(node.presence.connection_id, 0));
-  node.has_full_report = false;
-  if (node.is_up()) {
-    set_liveness(context_, node, NodeState::Liveness::kUnknown);
+  for (NodeState* shard : list_connected_shards(node.presence.connection_id)) {
+    node_ids_.erase(std::exchange(shard->presence.connection_id, 0));
+    shard->has_full_report = false;
+    if (shard->is_up()) {
+      set_liveness(context_, *shard, NodeState::Liveness::kUnknown);
+    }
   }
 }
 
-void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
-                              const proto::RegisterNode& request) {
-  disconnect_node(node);
+void NodeRegistry::admit_shards(ConnectionId id, const ShardRegistrations& requests) {
+  std::vector<NodeState*> shards;
+  bool is_copy = false;
+  for (const proto::RegisterNode* request : requests) {
+    NodeState& shard = *shards.emplace_back(find_store(request->store_id()));
+    disconnect_node(shard);
+    is_copy |= is_unconfirmed_copy(shard.record, *request);
+  }
+  bool is_directory_changed = false;
+  for (uint32_t index = 0; index < shards.size(); ++index) {
+    if (index > 0 && shards[index]->record.name().empty()) {
+      inherit_mode(context_, *shards.front(), *shards[index]);
+    }
+    is_directory_changed |=
+        admit_shard(*shards[index], get_shard_connection_id(id, index), *requests[index], is_copy);
+  }
+  if (is_directory_changed) {
+    directory_frame_.reset();
+  }
+  send_directory(id);
+  if (is_directory_changed && !directory_timer_.is_pending()) {
+    broadcast_directory_update();
+  }
+}
+
+bool NodeRegistry::admit_shard(NodeState& node, ConnectionId id, const proto::RegisterNode& request,
+                               bool is_copy) {
   node_ids_[id] = node.record.id();
   node.presence = {id, request.session_id(), context_.get_time()};
   // Its first heartbeat waits for this transaction and for a write to its own store.
@@ -381,7 +512,7 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
                                   record.rack() != request.rack();
   // Only a store that a restored catalog lacks gets here as a copy. It needs a record to be
   // confirmed.
-  record.set_is_store_copy(is_unconfirmed_copy(record, request));
+  record.set_is_store_copy(is_copy);
   node.waiting_copy = {};
   record.set_file_identity(request.file_identity());
   record.set_name(request.name());
@@ -393,12 +524,17 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   record.set_address(request.address());
   context_.runtime.network.prefetch_address(
       record.address(), {record.resolved_addresses().begin(), record.resolved_addresses().end()});
-  record.set_store_id(request.store_id());
+  record.set_shard_index(request.shard_index());
+  if (context_.state.get_cluster_version() >= kShardVersion) {
+    record.set_device_path(request.device_path());
+    record.set_device_serial(request.device_serial());
+  }
   record.set_capacity_bytes(request.capacity_bytes());
   const bool is_new_session = std::ranges::count(record.recent_starts(), request.session_id(),
                                                  &proto::NodeRecord::Start::session_id) == 0;
   record.set_start_count(issue_start_count(record, request));
   if (is_new_session) {
+    node.state_unix_seconds = context_.get_unix_seconds();
     rollback_recorder_.record_start(record, request);
   }
   rollback_recorder_.verify_former_disk(record, request);
@@ -420,15 +556,9 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   reply.set_is_store_copy(record.is_store_copy());
   context_.send_when_durable(id, std::move(message));
   if (is_address_changed) {
-    directory_frame_.reset();
-  }
-  send_directory(id);
-  if (is_address_changed) {
     add_address(node, directory_update_);
-    if (!directory_timer_.is_pending()) {
-      broadcast_directory_update();
-    }
   }
+  return is_address_changed;
 }
 
 void NodeRegistry::send_directory(ConnectionId id) {
@@ -445,7 +575,9 @@ void NodeRegistry::broadcast_directory_update() {
   directory_timer_.start(kMinDirectoryInterval, [this] { broadcast_directory_update(); });
   std::vector<ConnectionId> ids;
   for (const NodeState& peer : context_.state.get_nodes()) {
-    ids.push_back(peer.presence.connection_id);
+    if (get_shard_index(peer.presence.connection_id) == 0) {
+      ids.push_back(peer.presence.connection_id);
+    }
   }
   for (const auto& [name, gateway] : context_.state.get_gateways()) {
     ids.push_back(gateway.presence.connection_id);
@@ -469,6 +601,13 @@ proto::FromManager make_directory(const ClusterState& state) {
   message.mutable_directory_update();
   for (const NodeState& node : state.get_nodes()) {
     add_address(node, message);
+    // The peers keep the highest id, which reveals a catalog that lacks a node.
+    if (node.record.is_replaced() && node.group_ids.empty() && node.spare_group_ids.empty() &&
+        &node != &state.get_nodes().back() && state.get_cluster_version() >= kShardVersion) {
+      proto::NodeAddress& entry = *message.mutable_directory_update()->mutable_nodes()->rbegin();
+      entry.clear_address();
+      entry.clear_rack();
+    }
   }
   return message;
 }
@@ -614,10 +753,10 @@ void NodeRegistry::record_deletion(NodeState& node, MemberId member_id) {
 }
 
 void NodeRegistry::handle_close(ConnectionId id) {
-  if (NodeState* node = find_node(id)) {
-    disconnect_node(*node);
+  for (NodeState* shard : list_connected_shards(id)) {
+    disconnect_node(*shard);
     // A live node reconnects within milliseconds, unless it is searching for the leader.
-    node->deadline -= context_.options.node_timeout / 6;
+    shard->deadline -= context_.options.node_timeout / 6;
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <span>
+
 #include "manager/registry/node_batcher.h"
 #include "manager/registry/node_id_allocator.h"
 #include "manager/registry/registration.h"
@@ -16,7 +18,7 @@ void send_frame_when_durable(const LeaderContext& context, ConnectionId id, Cont
 // A DirectoryUpdate that lists every node.
 proto::FromManager make_directory(const ClusterState& state);
 
-// Registers nodes, records their reports, and sends them their commands.
+// Registers nodes, records their reports, and sends them their commands. A NodeState is one shard.
 class NodeRegistry {
  public:
   explicit NodeRegistry(const LeaderContext& context);
@@ -27,8 +29,8 @@ class NodeRegistry {
   void handle_close(ConnectionId id);
   // Refuses the store of `node` from now on. No group may have a member there.
   void remove_node(NodeState& node);
-  // Makes the waiting copy of the node's store its only admitted file.
-  Result<> confirm_move(NodeState& node);
+  // Makes the waiting copy of a node's device its only admitted file.
+  Result<> confirm_move(std::span<NodeState* const> shards);
 
   // Sends the address of every node to a node or gateway.
   void send_directory(ConnectionId id);
@@ -48,15 +50,23 @@ class NodeRegistry {
   void announce_space_wait(Duration duration);
 
   NodeState* find_node(ConnectionId id);
-  // The node must register and send a full report again.
+  // All shards on its connection must register and send a full report again.
   void disconnect_node(NodeState& node);
 
  private:
+  NodeState* find_store(uint64_t store_id);
+  std::vector<NodeState*> list_connected_shards(ConnectionId id);
+  Result<> validate_shards(const ShardRegistrations& shards) const;
+  Result<Admission> arbitrate_stores(const ShardRegistrations& shards, Instant arrival_time);
+  Result<> validate_stores(const ShardRegistrations& shards);
   Result<> validate_registration(const proto::RegisterNode& request) const;
   Result<> validate_host_change(const NodeState& node, const std::string& host) const;
   void retire_node(NodeState& node);
   void exchange_node_ids(NodeState& first, NodeState& second);
-  void admit_node(NodeState& node, ConnectionId id, const proto::RegisterNode& request);
+  void admit_shards(ConnectionId id, const ShardRegistrations& requests);
+  // Returns true if the shard's entry in the directory has changed.
+  bool admit_shard(NodeState& node, ConnectionId id, const proto::RegisterNode& request,
+                   bool is_copy);
   void broadcast_directory_update();
   void record_report(NodeState& node, const proto::ReplicaReport& report);
   void record_deletion(NodeState& node, MemberId member_id);

@@ -1,13 +1,28 @@
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 
+#include "control/shard_registration.h"
 #include "manager/state/cluster_model.h"
 
 namespace steadydisk {
 
 // A registration succeeds, fails, or is undecided and must be tried again.
 enum class Admission : uint8_t { kAdmitted, kUndecided };
+
+// Null unless one of `shards` is the store of `record`.
+inline const proto::RegisterNode* find_listed_store(const ShardRegistrations& shards,
+                                                    const proto::NodeRecord& record) {
+  const auto* shard = std::ranges::find(shards, record.store_id(), &proto::RegisterNode::store_id);
+  return shard == shards.end() ? nullptr : *shard;
+}
+
+// True if the admission of `shards` replaces the store of `record`.
+inline bool is_predecessor(const ShardRegistrations& shards, const proto::NodeRecord& record) {
+  return record.name() == shards.front()->name() && !record.is_replaced() &&
+         find_listed_store(shards, record) == nullptr;
+}
 
 // Refuses a process once the holder of its identity is known to have run long after `arrival_time`.
 inline Result<Admission> observe_duplicate(ProcessPresence& holder, std::string_view holder_name,

@@ -14,7 +14,8 @@ struct ClusterLimits {
   size_t snapshot_count = 2'000'000;
   size_t volume_count = 100'000;
   size_t group_count = 2'000'000;
-  size_t node_count = 16'384;  // Replaced and removed stores keep their records.
+  size_t node_count = 16'384;     // Of shards. Each store saves the addresses of all others.
+  size_t node_id_count = 65'536;  // Replaced and removed stores keep their records.
   // A snapshot's record names each gateway that exports it, and must fit in half a transaction.
   size_t gateway_count = 3000;
   // All assignments of a gateway are one control frame.

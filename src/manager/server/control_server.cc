@@ -6,6 +6,7 @@
 
 #include "access/manager_policy.h"
 #include "base/rare_path.h"
+#include "base/shard_limits.h"
 #include "control/control_frame.h"
 #include "manager/server/leader_context.h"
 
@@ -16,6 +17,16 @@ constexpr Duration kKeepAliveInterval = 250ms;
 // A rejected peer normally closes first. Closing earlier would discard the unsent NotLeader.
 constexpr Duration kRejectionLinger = 1s;
 constexpr size_t kMaxQueuedBytes = size_t{128} << 20;
+
+// Concatenated protobuf messages are parsed as their merge.
+ControlFrame add_shard_index(const ControlFrame& frame, uint32_t shard_index) {
+  proto::FromManager suffix;
+  suffix.set_shard_index(shard_index);
+  const Buffer bytes = Buffer::allocate(frame.bytes.size() + suffix.ByteSizeLong());
+  std::byte* const end = std::ranges::copy(frame.bytes.get_bytes(), bytes.data()).out;
+  suffix.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(end));
+  return {bytes};
+}
 
 }  // namespace
 
@@ -55,14 +66,15 @@ void ControlServer::send_message(ConnectionId id, const proto::FromManager& mess
 }
 
 void ControlServer::send_frame(ConnectionId id, const ControlFrame& frame) {
-  const auto peer = peers_.find(id);
+  const auto peer = peers_.find(get_process_connection_id(id));
   if (peer != peers_.end() && !peer->second.rejection_time) {
-    peer->second.channel->send(frame);
+    const uint32_t shard_index = get_shard_index(id);
+    peer->second.channel->send(shard_index == 0 ? frame : add_shard_index(frame, shard_index));
   }
 }
 
 const proto::SoftwareVersion* ControlServer::find_software(ConnectionId id) const {
-  const auto peer = peers_.find(id);
+  const auto peer = peers_.find(get_process_connection_id(id));
   return peer != peers_.end() ? &peer->second.software : nullptr;
 }
 
@@ -72,7 +84,7 @@ FormatVersion ControlServer::get_version(ConnectionId id) const {
 }
 
 const PeerIdentity* ControlServer::find_identity(ConnectionId id) const {
-  const auto peer = peers_.find(id);
+  const auto peer = peers_.find(get_process_connection_id(id));
   return peer != peers_.end() ? peer->second.identity : nullptr;
 }
 
@@ -162,6 +174,10 @@ void ControlServer::handle_message(ConnectionId id, const Message& message) {
     return;
   }
   peer.last_message_time = runtime_.loop.get_time();
+  if (request->has_shard_messages()) {
+    handle_shard_messages(id, request->shard_messages());
+    return;
+  }
   if (!authorize_message(id, *request)) {
     return;
   }
@@ -175,6 +191,22 @@ void ControlServer::handle_message(ConnectionId id, const Message& message) {
                             }));
   } else {
     observer_->handle_message(id, *request);
+  }
+}
+
+void ControlServer::handle_shard_messages(ConnectionId id,
+                                          const proto::ToManager::ShardMessages& batch) {
+  for (const proto::ToManager& message : batch.messages()) {
+    // The observer may have closed the connection, or been replaced.
+    if (const auto peer = peers_.find(id); peer == peers_.end() || peer->second.rejection_time) {
+      return;
+    }
+    if (message.shard_index() >= kMaxShardCount ||
+        !(message.has_node_heartbeat() || message.has_node_inventory())) {
+      drop_connection(id);
+    } else if (authorize_message(id, message)) {
+      observer_->handle_message(get_shard_connection_id(id, message.shard_index()), message);
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "manager/server/request_auditor.h"
+#include "manager/server/shard_connection.h"
 #include "manager/state/cluster_model.h"
 #include "wire/channel.h"
 
@@ -20,7 +21,7 @@ class ControlServer {
   class Observer {
    public:
     virtual void handle_message(ConnectionId id, const proto::ToManager& message) = 0;
-    // Not called for close_connection().
+    // Not called for close_connection(). It also ends the ids of the connection's other shards.
     virtual void handle_close(ConnectionId id) = 0;
     virtual bool is_snapshot_shared(const std::string& volume, const std::string& snapshot) = 0;
     // These two are as in RequestLedger.
@@ -45,10 +46,10 @@ class ControlServer {
   // Rejects the connections of the former observer, so an observer sees whole connections only.
   void set_observer(Observer* observer);
 
-  // These do nothing if the connection is closed.
+  // These do nothing if the connection is closed. Here and below, `id` may be that of any shard.
   void send_frame(ConnectionId id, const ControlFrame& frame);
   void send_message(ConnectionId id, const proto::FromManager& message);
-  void close_connection(ConnectionId id) { peers_.erase(id); }
+  void close_connection(ConnectionId id) { peers_.erase(get_process_connection_id(id)); }
 
   // Null if the connection is closed.
   const proto::SoftwareVersion* find_software(ConnectionId id) const;
@@ -87,6 +88,7 @@ class ControlServer {
   size_t count_daemons(absl::FunctionRef<bool(const Peer&)> is_selected) const;
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_message(ConnectionId id, const Message& message);
+  void handle_shard_messages(ConnectionId id, const proto::ToManager::ShardMessages& batch);
   // Returns false after it has audited and answered a denial.
   bool authorize_message(ConnectionId id, const proto::ToManager& request);
   void handle_audit_result(ConnectionId id, const proto::ToManager& request,

@@ -69,10 +69,11 @@ struct NodeState {
   WaitingCopy waiting_copy;
   ProcessPresence presence;
   Liveness liveness = Liveness::kUnknown;
-  Instant deadline;             // It is down if it stays silent until then.
-  Instant last_absence_time;    // When it was last late, or changed its liveness.
-  Duration heartbeat_jitter{};  // A decaying peak of the delay of its heartbeats.
-  bool is_late = false;         // Silent for a third of the timeout, or longer after jitter.
+  Instant deadline;                // It is down if it stays silent until then.
+  Instant last_absence_time;       // When it was last late, or changed its liveness.
+  int64_t state_unix_seconds = 0;  // As in proto::NodeInfo.
+  Duration heartbeat_jitter{};     // A decaying peak of the delay of its heartbeats.
+  bool is_late = false;            // Silent for a third of the timeout, or longer after jitter.
   // Of the last RelayedHeartbeat, while it is down and that is recent.
   std::optional<Instant> relay_time;
   NodeFault fault = NodeFault::kNone;  // As of its last heartbeat. See node_fault.h.

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/tenant_name.h"
 
@@ -59,10 +60,17 @@ Result<> validate_name_list(std::vector<std::string> names) {
 }
 
 std::string format_name_list(const std::vector<std::string>& names, size_t limit) {
-  const size_t count = std::min(limit, names.size());
-  std::string text = fmt::format("{}", fmt::join(names.data(), names.data() + count, ", "));
-  if (count < names.size()) {
-    text += fmt::format(" and {} more", names.size() - count);
+  // The shards of a node repeat its name.
+  std::set<std::string_view> distinct_names;
+  std::vector<std::string_view> shown_names;
+  for (const std::string& name : names) {
+    if (distinct_names.insert(name).second && shown_names.size() < limit) {
+      shown_names.push_back(name);
+    }
+  }
+  std::string text = fmt::format("{}", fmt::join(shown_names, ", "));
+  if (shown_names.size() < distinct_names.size()) {
+    text += fmt::format(" and {} more", distinct_names.size() - shown_names.size());
   }
   return text;
 }

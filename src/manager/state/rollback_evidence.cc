@@ -1,11 +1,14 @@
 #include "manager/state/rollback_evidence.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <set>
 #include <utility>
 
 #include "catalog/catalog_mark.h"
 #include "catalog/limit_order.h"
 #include "catalog/revert_intent.h"
+#include "control/shard_registration.h"
 #include "group/layout.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
@@ -104,10 +107,15 @@ std::optional<std::string> find_gateway_evidence(ClusterState& state,
   return std::nullopt;
 }
 
+// The shards of a node count once, since they hold at most one of the copies of a write.
 size_t count_silent_nodes(const ClusterState& state) {
-  return std::ranges::count_if(state.get_nodes(), [](const NodeState& node) {
-    return !node.is_up() && !node.record.is_replaced();
-  });
+  absl::flat_hash_set<std::string_view> names;
+  for (const NodeState& node : state.get_nodes()) {
+    if (!node.is_up() && !node.record.is_replaced()) {
+      names.insert(node.record.name());
+    }
+  }
+  return names.size();
 }
 
 bool has_reported_quorum(const GroupEntry& group) {
@@ -280,9 +288,10 @@ std::optional<std::string> find_mergeable_volume(const ClusterState& state, Node
 
 std::optional<std::string> find_rollback_evidence(ClusterState& state,
                                                   const proto::ToManager& message) {
-  if (is_unknown_node(state, message.register_node())) {
-    return fmt::format("node '{}' or one of its peers has joined since",
-                       message.register_node().name());
+  for (const proto::RegisterNode* shard : list_shard_registrations(message.register_node())) {
+    if (is_unknown_node(state, *shard)) {
+      return fmt::format("node '{}' or one of its peers has joined since", shard->name());
+    }
   }
   const proto::NodeHeartbeat& heartbeat = message.node_heartbeat();
   for (const proto::ReplicaReport& report : heartbeat.replicas()) {

@@ -13,11 +13,13 @@
 #include "manager/state/group_stall.h"
 #include "manager/state/incomplete_volumes.h"
 #include "manager/state/names.h"
+#include "manager/state/node_shards.h"
 #include "manager/state/node_space.h"
 #include "manager/state/unrepaired_groups.h"
 #include "manager/state/volume_reports.h"
 #include "manager/tasks/availability_assessment.h"
 #include "manager/tasks/key_tasks.h"
+#include "manager/tasks/node_info.h"
 #include "manager/tasks/node_tasks.h"
 #include "manager/tasks/redundancy_risks.h"
 #include "manager/tasks/spare_assessment.h"
@@ -199,16 +201,14 @@ class StatusService::StatusBuilder {
     std::vector<std::string> unreported_names;
     std::vector<std::string> down_names;
     std::vector<std::string> maintained_names;
-    std::vector<std::string> copied_names;
+    const std::vector<std::string> copied_names = add_node_infos();
     for (const NodeState& node : state_.get_nodes()) {
       if (node.record.is_replaced()) {
+        if (node.record.shard_index() > 0 && !node.group_ids.empty()) {
+          add_missing_shard(node);
+        }
         continue;
       }
-      *status_.add_nodes() = make_node_info(node);
-      if (status_.nodes().rbegin()->has_unconfirmed_copy()) {
-        copied_names.push_back(node.record.name());
-      }
-      add_duplicate("node", node.record.name(), node.presence);
       if (node.is_slow) {  // A link that drops large packets can also keep it down.
         add_cause("node {} is slow: {}", node.record.name(),
                   describe_cause(node.slow_cause, node.slow_delay));
@@ -216,7 +216,7 @@ class StatusService::StatusBuilder {
       if (node.is_faulty()) {
         up_hosts.insert(node.record.host());
         is_degraded_ = true;
-        status_.add_causes(describe_node_fault(node));
+        add_cause("{}", describe_node_fault(node));
       } else if (node.is_up()) {
         up_hosts.insert(node.record.host());
         add_working_node(node);
@@ -348,7 +348,42 @@ class StatusService::StatusBuilder {
  private:
   template <typename... Arguments>
   void add_cause(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    status_.add_causes(fmt::format(format, std::forward<Arguments>(arguments)...));
+    // The shards of a node can have the same one.
+    if (std::string cause = fmt::format(format, std::forward<Arguments>(arguments)...);
+        causes_.insert(cause).second) {
+      status_.add_causes(std::move(cause));
+    }
+  }
+
+  // A replacement of the whole device has a higher id than the shards that it replaces.
+  void add_missing_shard(const NodeState& shard) {
+    const auto node =
+        std::ranges::find(status_.nodes(), shard.record.name(), &proto::NodeInfo::name);
+    if (node != status_.nodes().end() && node->id() < shard.record.id()) {
+      add_cause("node {} has returned without its shard {}, from before a `format --extend`",
+                node->name(), shard.record.shard_index());
+    }
+  }
+
+  // Returns the names of the nodes that have an unconfirmed copy.
+  std::vector<std::string> add_node_infos() {
+    std::vector<std::string> copied_names;
+    for (const std::vector<const NodeState*>& shards : list_shards_by_node(state_.get_nodes())) {
+      std::vector<proto::NodeInfo> infos;
+      std::string duplicate_location;
+      for (const NodeState* shard : shards) {
+        infos.push_back(make_node_info(*shard));
+        if (duplicate_location.empty()) {
+          duplicate_location = shard->presence.duplicate.get_location(context_.get_time());
+        }
+      }
+      const proto::NodeInfo& node = *status_.add_nodes() = merge_shard_infos(std::move(infos));
+      add_duplicate_process("node", node.name(), duplicate_location, status_);
+      if (node.has_unconfirmed_copy()) {
+        copied_names.push_back(node.name());
+      }
+    }
+    return copied_names;
   }
 
   void add_duplicate(const char* role, const std::string& name, const ProcessPresence& presence) {
@@ -410,6 +445,10 @@ class StatusService::StatusBuilder {
     } else {
       info.set_state(node.is_up() ? "up" : "down");
     }
+    info.set_state_unix_seconds(node.state_unix_seconds);
+    info.set_shard_index(node.record.shard_index());
+    info.set_device_path(node.record.device_path());
+    info.set_device_serial(node.record.device_serial());
     info.set_failure(node.failure);
     info.set_has_unconfirmed_copy(node.waiting_copy.deadline > context_.get_time());
     info.set_fault(std::string(get_node_fault_name(node)));
@@ -456,6 +495,7 @@ class StatusService::StatusBuilder {
   const AdminContext& context_;
   const ClusterState& state_;
   proto::ClusterStatus status_;
+  std::set<std::string> causes_;
   AvailabilityAssessment availability_{state_};
   SpareAssessment spares_{state_};
   size_t next_node_index_ = 0;

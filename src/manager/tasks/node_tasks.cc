@@ -25,7 +25,8 @@ constexpr std::chrono::seconds kMaxMaintenanceDuration = 24h;
 // Leaves the remaining nodes some space for the rebuild of a failed one.
 constexpr double kMaxFractionAfterDrain = 0.9;
 
-// A removed node is found only if `includes_removed` and no present node has its name.
+// Returns the shards of each node, with those of one node adjacent. A removed node is found only if
+// `includes_removed` and no present node has its name.
 Result<Nodes> find_nodes(ClusterState& state,
                          const google::protobuf::RepeatedPtrField<std::string>& names,
                          bool includes_removed = false) {
@@ -34,18 +35,22 @@ Result<Nodes> find_nodes(ClusterState& state,
   }
   Nodes nodes;
   for (const std::string& name : names) {
-    NodeState* found = nullptr;
+    const size_t former_count = nodes.size();
+    NodeState* removed_node = nullptr;
     for (NodeState& node : state.get_nodes()) {
-      const bool is_listed = !node.record.is_replaced() ||
-                             (includes_removed && node.record.is_removed() && found == nullptr);
-      if (is_listed && node.record.name() == name) {
-        found = &node;
+      if (node.record.name() == name && !node.record.is_replaced()) {
+        nodes.push_back(&node);
+      } else if (node.record.name() == name && node.record.is_removed() &&
+                 removed_node == nullptr) {
+        removed_node = &node;
       }
     }
-    if (found == nullptr) {
+    if (nodes.size() == former_count && (!includes_removed || removed_node == nullptr)) {
       return make_error(ErrorCode::kNotFound, "node '{}' does not exist", name);
     }
-    nodes.push_back(found);
+    if (nodes.size() == former_count) {
+      nodes.push_back(removed_node);
+    }
   }
   return nodes;
 }
@@ -251,50 +256,82 @@ Result<> check_change(const ClusterState& state, const Nodes& nodes,
 
 class ChangeNodeTask final : public AdminTask {
  public:
-  ChangeNodeTask(const AdminContext& context, NodeState& node, const proto::AdminRequest& request)
-      : AdminTask(context, node.record.name()),
-        node_(node),
+  ChangeNodeTask(const AdminContext& context, Nodes shards, const proto::AdminRequest& request)
+      : AdminTask(context, shards.front()->record.name()),
+        shards_(std::move(shards)),
         order_(copy_order_fields(request)),
         action_(request.change_nodes().action()),
         is_forced_(request.change_nodes().force()),
         maintenance_seconds_(static_cast<int64_t>(request.change_nodes().maintenance_seconds())) {}
 
   Outcome advance_task(bool is_expired) override {
-    if (Result<> current = check_stamp(order_, node_.record.stamp(), "node", get_subject());
-        !current && !is_recorded_) {
-      return current;
+    for (const NodeState* shard : shards_) {
+      if (Result<> current = check_stamp(order_, shard->record.stamp(), "node", get_subject());
+          !current && !is_recorded_) {
+        return current;
+      }
     }
     if (action_ == proto::ChangeNodes::REMOVE) {
       return advance_removal();
     }
     if (action_ == proto::ChangeNodes::CONFIRM_MOVE) {
-      return context_.nodes.confirm_move(node_);
+      return context_.nodes.confirm_move(shards_);
     }
     if (!std::exchange(is_recorded_, true)) {
-      record_mode();
+      change_shards([this](NodeState& shard) { record_mode(shard); });
+    }
+    uint32_t primary_count = 0;
+    bool has_spare = false;
+    for (const NodeState* shard : shards_) {
+      primary_count += shard->is_up() ? shard->primary_count : 0;
+      has_spare |= shard->is_up() && !shard->spare_group_ids.empty();
     }
     // The spare of a group without a quorum cannot move, and is no reason to fail.
-    if (action_ != proto::ChangeNodes::START_MAINTENANCE || !node_.is_up() ||
-        (node_.primary_count == 0 && (node_.spare_group_ids.empty() || is_expired))) {
+    if (action_ != proto::ChangeNodes::START_MAINTENANCE ||
+        (primary_count == 0 && (!has_spare || is_expired))) {
       return Result<>{};
     }
     return wait_or_fail(is_expired, [&] {
       return fmt::format(
           "node '{}' is in maintenance, but still leads {} groups in which no other copy is ready",
-          get_subject(), node_.primary_count);
+          get_subject(), primary_count);
     });
   }
 
  private:
-  // A survivor that has just failed still counts in check_removal(), so each must answer first.
+  // In one transaction.
+  void change_shards(absl::FunctionRef<void(NodeState&)> change_shard) {
+    state_.get_writer().reserve_changes(shards_.size());
+    for (NodeState* shard : shards_) {
+      change_shard(*shard);
+    }
+  }
+
   Outcome advance_removal() {
     const Instant now = context_.get_time();
     start_time_ = std::min(start_time_, now);
-    if (Result<> allowed = check_removal(state_, node_, is_forced_); !allowed) {
-      return allowed;
-    }
     Result<> result;
-    for (const GroupId id : list_all_group_ids(node_)) {
+    for (const NodeState* shard : shards_) {
+      if (Result<> allowed = check_removal(state_, *shard, is_forced_); !allowed) {
+        return allowed;
+      }
+    }
+    for (const NodeState* shard : shards_) {
+      if (Result<> confirmed = confirm_survivors(*shard); !confirmed && result) {
+        result = std::move(confirmed);
+      }
+    }
+    if (!result && now - start_time_ < context_.links.get_timeout()) {
+      return std::nullopt;
+    }
+    return result.map(
+        [&] { change_shards([&](NodeState& shard) { context_.nodes.remove_node(shard); }); });
+  }
+
+  // A survivor that has just failed still counts in check_removal(), so each must answer first.
+  Result<> confirm_survivors(const NodeState& shard) {
+    Result<> result;
+    for (const GroupId id : list_all_group_ids(shard)) {
       const GroupEntry& group = *state_.find_group(id);
       const GroupHealth health = assess_group(state_, group);
       const auto is_survivor = [&](int index) {
@@ -309,20 +346,17 @@ class ChangeNodeTask final : public AdminTask {
                             get_subject(), id, group.volume->record.name(), *cause);
       }
     }
-    if (!result && now - start_time_ < context_.links.get_timeout()) {
-      return std::nullopt;
-    }
-    return result.map([&] { context_.nodes.remove_node(node_); });
+    return result;
   }
 
-  void record_mode() {
-    proto::NodeRecord& record = node_.record;
+  void record_mode(NodeState& shard) {
+    proto::NodeRecord& record = shard.record;
     if (action_ == proto::ChangeNodes::DRAIN) {
       record.set_is_draining(true);
       record.clear_is_drained_for_id();
       record.clear_maintenance_end_unix_seconds();  // It would defer the moves.
     } else if (action_ == proto::ChangeNodes::START_MAINTENANCE) {
-      set_maintenance_end(context_, node_, context_.get_time() + 1s * maintenance_seconds_);
+      set_maintenance_end(context_, shard, context_.get_time() + 1s * maintenance_seconds_);
     } else {
       record.clear_is_draining();
       record.clear_maintenance_end_unix_seconds();
@@ -330,7 +364,7 @@ class ChangeNodeTask final : public AdminTask {
     state_.get_writer().put_record(record);
   }
 
-  NodeState& node_;  // Nodes are never erased.
+  Nodes shards_;  // Nodes are never erased.
   proto::AdminRequest order_;
   Action action_;
   bool is_forced_;
@@ -348,8 +382,12 @@ Result<AdminTasks> plan_node_change(const AdminContext& context,
   return find_nodes(context.state, change.names(), is_removal).and_then([&](const Nodes& nodes) {
     return check_change(context.state, nodes, change).map([&] {
       AdminTasks tasks;
-      for (NodeState* node : nodes) {
-        tasks.push_back(std::make_unique<ChangeNodeTask>(context, *node, request));
+      for (auto first = nodes.begin(); first != nodes.end();) {
+        const auto end = std::find_if(first, nodes.end(), [&](const NodeState* shard) {
+          return shard->record.name() != (*first)->record.name();
+        });
+        tasks.push_back(std::make_unique<ChangeNodeTask>(context, Nodes(first, end), request));
+        first = end;
       }
       return tasks;
     });

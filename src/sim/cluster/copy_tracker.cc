@@ -114,7 +114,10 @@ CopyTracker::Failure CopyTracker::find_failure(NodeHost& node) const {
   if (cluster_.get_world().get_network().are_ports_blocked(node.get_name())) {
     return Failure::kBlockedPort;
   }
-  return node.get_disk().is_hanging() ? Failure::kHungDevice : Failure::kNone;
+  if (node.get_disk().is_hanging()) {
+    return Failure::kHungDevice;
+  }
+  return node.has_stalled_thread() ? Failure::kStalledThread : Failure::kNone;
 }
 
 void CopyTracker::read_node(size_t node_index) {
@@ -141,9 +144,10 @@ void CopyTracker::read_node(size_t node_index) {
     return;
   }
   // The detection starts anew when one kind of failure follows another.
-  const Duration working_time =
-      failure == Failure::kNone ? time_ : histories_[node_index].start_time;
-  for (const StoredReplica* replica : node.get_store()->list_replicas()) {
+  const Duration working_time = failure == Failure::kNone || failure == Failure::kStalledThread
+                                    ? time_
+                                    : histories_[node_index].start_time;
+  for (const StoredReplica* replica : node.list_replicas()) {
     const auto entry = groups_.find(replica->get_group_id());
     if (entry == groups_.end() || replica->get_metadata().is_spare) {
       continue;
@@ -187,7 +191,7 @@ bool CopyTracker::has_worked_since(NodeId node_id, Duration start_time) const {
 bool CopyTracker::has_failed_since(NodeId node_id, Duration start_time) const {
   const NodeHistory* history = find_history(node_id);
   return history != nullptr && history->failure != Failure::kNone &&
-         history->start_time <= start_time;
+         history->failure != Failure::kStalledThread && history->start_time <= start_time;
 }
 
 int64_t CopyTracker::count_working_voters(const Group& group) const {

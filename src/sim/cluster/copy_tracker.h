@@ -48,7 +48,8 @@ class CopyTracker {
   int64_t count_complete_copies(const Group& group, MemberId ignored_id = 0) const;
 
  private:
-  enum class Failure : uint8_t { kNone, kStopped, kHungDevice, kBlockedPort };
+  // With kStalledThread, some shards may work, so the node has neither worked nor failed.
+  enum class Failure : uint8_t { kNone, kStopped, kHungDevice, kBlockedPort, kStalledThread };
   struct NodeHistory {
     Failure failure = Failure::kNone;
     Duration start_time;   // Of that value.

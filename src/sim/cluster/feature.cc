@@ -46,6 +46,7 @@ FeatureSet draw_features(Random& random, FeatureSet required_features) {
 
 std::map<std::string, Feature> list_features_by_name() {
   std::map<std::string, Feature> features{{"catalog_restores", Feature::kCatalogRestores},
+                                          {"shards", Feature::kShards},
                                           {"encryption", Feature::kEncryption}};
   for (const FeatureDefinition& definition : kDefinitions) {
     features.emplace(definition.name, definition.feature);

@@ -27,6 +27,7 @@ enum class Feature : uint8_t {
   kPartialFailures,    // The first round is long, and has hung devices and blocked ports.
   kRacks,              // The nodes are in three racks, each of which can stop as a whole.
   kCatalogRestores,    // A scenario of its own, which only a required feature selects.
+  kShards,             // Nodes have several, on one or more threads. Unless with kUpgrade.
   kEncryption,
 };
 

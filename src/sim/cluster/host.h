@@ -111,8 +111,21 @@ class NodeHost final : public Host {
   SimulatedDisk& get_disk() { return disk_; }
   std::string get_host_label();
   std::string get_rack_label();
-  // Null unless the store is open.
+  uint64_t get_disk_size() const { return disk_size_; }
+  // Of shard 0. Null unless the stores of all shards are open.
   BlockStore* get_store() { return node_ == nullptr ? nullptr : node_->get_store(); }
+  // Both are of all shards, and empty unless get_store() is set.
+  std::vector<BlockStore*> list_stores();
+  std::vector<StoredReplica*> list_replicas();
+  // By the table on the disk. Empty if that is unreadable.
+  std::vector<DeviceSpan> list_shard_ranges() const;
+  // While the daemon is stopped: enlarges the disk, and runs `format --extend` before the next
+  // start.
+  void request_extension();
+  bool is_extending() const { return extension_ != nullptr; }
+  // Index 0 is the main thread, which also has the connection to the manager.
+  void stall_thread(size_t index, Duration duration);
+  bool has_stalled_thread() { return get_environment().world.get_elapsed_time() < stall_end_time_; }
   // Null unless the store is open and has a member of the group.
   StoredReplica* find_replica(GroupId group_id);
   // Only the store of a damaged node may refuse to open. The operator then wipes it.
@@ -127,12 +140,21 @@ class NodeHost final : public Host {
   void create_daemon() override;
   void destroy_daemon(CrashKind kind) override;
   bool repair_host(const Error& error) override;
+  std::unique_ptr<Device> open_device(SimulatedProcess& loop);
+  void start_node();
+  std::vector<ShardThread> start_threads(size_t shard_count);
+  void cut_power();
 
+  uint64_t disk_size_;
   SimulatedDisk disk_;
+  bool is_extension_requested_ = false;
+  Duration stall_end_time_{};
   bool is_damaged_ = false;
   bool was_ever_damaged_ = false;
   std::unique_ptr<Device> device_;
   std::unique_ptr<BackgroundScheduler> scheduler_;
+  std::shared_ptr<void> extension_;
+  std::unique_ptr<ShardThreadSet> shard_threads_;
   std::unique_ptr<Node> node_;
 };
 

@@ -21,9 +21,9 @@ bool holds_index(const StoredReplica* replica, LogIndex index) {
 }
 
 // A spare never counts for a committed entry.
-void append_copies(BlockStore& store, std::vector<StoredReplica*>& replicas) {
+void append_copies(NodeHost& node, std::vector<StoredReplica*>& replicas) {
   std::ranges::copy_if(
-      store.list_replicas(), std::back_inserter(replicas),
+      node.list_replicas(), std::back_inserter(replicas),
       [](const StoredReplica* replica) { return !replica->get_metadata().is_spare; });
 }
 
@@ -65,7 +65,7 @@ Violation check_hosts(const Cluster& cluster) {
   std::map<std::string, std::vector<StoredReplica*>> replicas_by_host;
   for (const auto& node : cluster.get_nodes()) {
     if (node->get_store() != nullptr) {
-      std::ranges::copy(node->get_store()->list_replicas(),
+      std::ranges::copy(node->list_replicas(),
                         std::back_inserter(replicas_by_host[node->get_host_label()]));
     }
   }
@@ -94,7 +94,7 @@ Violation check_redundancy(const Cluster& cluster) {
     if (node->get_store() == nullptr || node->was_ever_damaged()) {
       ++unknown_node_count;
     } else {
-      append_copies(*node->get_store(), replicas);
+      append_copies(*node, replicas);
     }
   }
   std::ranges::sort(replicas, {}, &StoredReplica::get_group_id);
@@ -115,7 +115,7 @@ std::set<GroupId> list_groups_without_source(const Cluster& cluster) {
   std::vector<StoredReplica*> replicas;
   for (const auto& node : cluster.get_nodes()) {
     if (node->get_store() != nullptr) {
-      append_copies(*node->get_store(), replicas);
+      append_copies(*node, replicas);
     }
   }
   for (const StoredReplica* replica : replicas) {
@@ -141,7 +141,8 @@ RedundancyChecker::RedundancyChecker(Cluster& cluster, ViolationLog& violations)
 void RedundancyChecker::schedule_check() {
   cluster_.get_world().schedule_event(kCheckInterval, lifetime_.bind([this] {
     violations_.report(check_redundancy(cluster_));
-    if (cluster_.get_scenario().has_feature(Feature::kSharedHosts)) {
+    if (cluster_.get_scenario().has_feature(Feature::kSharedHosts) ||
+        cluster_.get_scenario().has_feature(Feature::kShards)) {
       violations_.report(check_hosts(cluster_));
     }
     schedule_check();

@@ -90,7 +90,7 @@ StoredReplica* find_replica(NodeHost& node, MemberId member_id) {
   if (node.get_store() == nullptr) {
     return nullptr;
   }
-  const std::vector<StoredReplica*> replicas = node.get_store()->list_replicas();
+  const std::vector<StoredReplica*> replicas = node.list_replicas();
   const auto replica = std::ranges::find(replicas, member_id, &StoredReplica::get_member_id);
   return replica == replicas.end() ? nullptr : *replica;
 }
@@ -130,8 +130,10 @@ Violation check_store(NodeHost& node) {
   if (node.get_store() == nullptr) {
     return node.get_name() + " has no open store";
   }
-  if (const Result<> result = node.get_store()->check_consistency(); !result) {
-    return fmt::format("{} is inconsistent: {}", node.get_name(), result.error().message);
+  for (const BlockStore* store : node.list_stores()) {
+    if (const Result<> result = store->check_consistency(); !result) {
+      return fmt::format("{} is inconsistent: {}", node.get_name(), result.error().message);
+    }
   }
   return std::nullopt;
 }
@@ -193,7 +195,7 @@ Violation check_replicas(Cluster& cluster, const LossPredicate& may_be_lost) {
       return violation;
     }
     const size_t first_index = summaries.size();
-    for (const StoredReplica* replica : node->get_store()->list_replicas()) {
+    for (const StoredReplica* replica : node->list_replicas()) {
       if (const ReplicaMetadata& metadata = replica->get_metadata(); metadata.is_spare) {
         spares.push_back({node->get_name(), replica->get_group_id(), replica->get_member_id(),
                           replica->get_log_tail().size(), replica->get_used_bytes(),
@@ -230,8 +232,11 @@ Violation check_stores_empty(const Cluster& cluster) {
     if (Violation violation = check_store(*node)) {
       return violation;
     }
-    const size_t replica_count = node->get_store()->list_replicas().size();
-    const uint64_t used_bytes = node->get_store()->get_statistics().used_bytes;
+    const size_t replica_count = node->list_replicas().size();
+    uint64_t used_bytes = 0;
+    for (const BlockStore* store : node->list_stores()) {
+      used_bytes += store->get_statistics().used_bytes;
+    }
     if (replica_count > 0 || used_bytes > 0) {
       return fmt::format("{} has replica_count={} used_bytes={}", node->get_name(), replica_count,
                          used_bytes);

@@ -44,6 +44,7 @@ constexpr std::array<std::string_view, static_cast<size_t>(Damage::kCount)> kDam
     "recent_disk", "sole_source_rot", "host_loss",  "site_power_loss"};
 
 constexpr double kEncryptionProbability = 0.15;
+constexpr double kShardProbability = 0.2;
 
 Round draw_round(Random& random) {
   Round round;
@@ -209,7 +210,20 @@ Scenario draw_scenario(Random& random, const FeatureSet& required_features) {
     scenario.gateway_thread_count = 0;
     scenario.gateway_loop_count = draw_one_of(random, {1, 3, 4});
   }
+  // A sharded node joins only after an upgrade. The growth of nearly full stores needs equal
+  // shares.
+  if (scenario.has_feature(Feature::kUpgrade) || scenario.has_feature(Feature::kNearlyFullStores)) {
+    scenario.features.erase(Feature::kShards);
+  } else if (scenario.has_feature(Feature::kShards) || random.draw_chance(kShardProbability)) {
+    draw_shards(random, scenario);
+  }
   return scenario;
+}
+
+void draw_shards(Random& random, Scenario& scenario) {
+  scenario.features.insert(Feature::kShards);
+  scenario.shard_count = draw_one_of(random, {1, 2, 2, 2, 3});  // An extension adds to any.
+  scenario.node_thread_count = draw_between(random, 1, 3);
 }
 
 std::string format_scenario(const Scenario& scenario) {
@@ -225,6 +239,10 @@ std::string format_scenario(const Scenario& scenario) {
       scenario.resizes_volumes, scenario.regroups_volumes, scenario.layout.stripe_size_bytes);
   text += fmt::format(" gateway_threads={} gateway_loops={}", scenario.gateway_thread_count,
                       scenario.gateway_loop_count);
+  if (scenario.has_feature(Feature::kShards)) {
+    text += fmt::format(" shard_count={} node_threads={}", scenario.shard_count,
+                        scenario.node_thread_count);
+  }
   for (const auto& [name, feature] : list_features_by_name()) {
     text += scenario.has_feature(feature) ? " " + name : "";
   }

@@ -83,7 +83,9 @@ struct Scenario {
   size_t node_count = 3;
   size_t manager_count = 1;
   size_t gateway_count = 2;
-  uint64_t device_size = 0;
+  uint64_t device_size = 0;  // For each shard.
+  uint32_t shard_count = 1;
+  size_t node_thread_count = 1;
   size_t log_cache_bytes = 0;
   Duration scrub_interval{};
   Duration max_wake_delay{};
@@ -124,6 +126,8 @@ struct Scenario {
 };
 
 Scenario draw_scenario(Random& random, const FeatureSet& required_features = {});
+// Adds Feature::kShards, and draws the numbers of shards and threads.
+void draw_shards(Random& random, Scenario& scenario);
 std::string format_scenario(const Scenario& scenario);
 std::string_view get_fault_name(Fault fault);
 std::string_view get_damage_name(Damage damage);

@@ -22,7 +22,7 @@ double get_fill_ratio(const BlockStore& store) {
 double get_highest_fill_ratio(const Cluster& cluster) {
   double ratio = 0;
   for (const auto& node : cluster.get_nodes()) {
-    if (const BlockStore* store = node->get_store()) {
+    for (const BlockStore* store : node->list_stores()) {
       ratio = std::max(ratio, get_fill_ratio(*store));
     }
   }
@@ -50,10 +50,17 @@ Violation SpaceChecker::check_clone_refusal(const Error& error, size_t max_clone
 
 void SpaceChecker::record_peak_usage() {
   for (size_t index = 0; index < peak_used_bytes_.size(); ++index) {
-    if (const BlockStore* store = cluster_.get_nodes()[index]->get_store()) {
-      const StoreStatistics statistics = store->get_statistics();
-      peak_used_bytes_[index] = std::max(peak_used_bytes_[index], statistics.used_bytes);
-      store_capacity_bytes_ = statistics.capacity_bytes;
+    uint64_t used_bytes = 0;
+    uint64_t capacity_bytes = 0;
+    for (const BlockStore* store : cluster_.get_nodes()[index]->list_stores()) {
+      used_bytes += store->get_statistics().used_bytes;
+      capacity_bytes += store->get_statistics().capacity_bytes;
+    }
+    peak_used_bytes_[index] = std::max(peak_used_bytes_[index], used_bytes);
+    if (capacity_bytes != 0) {  // An extension makes the nodes differ.
+      store_capacity_bytes_ = store_capacity_bytes_ == 0
+                                  ? capacity_bytes
+                                  : std::min(store_capacity_bytes_, capacity_bytes);
     }
   }
 }
@@ -62,13 +69,14 @@ void SpaceChecker::schedule_check() {
   cluster_.get_world().schedule_event(kCheckInterval, lifetime_.bind([this] {
     record_peak_usage();
     for (const auto& node : cluster_.get_nodes()) {
-      const BlockStore* store = node->get_store();
-      if (store != nullptr && store->get_space_level() != SpaceLevel::kAvailable &&
-          get_fill_ratio(*store) < kMinFillRatioOfFullStore) {
-        violations_.report(fmt::format(
-            "space: {} refuses writes at fill_ratio={:.2f} metadata_bytes={} replica_count={}",
-            node->get_name(), get_fill_ratio(*store), store->get_statistics().metadata_bytes,
-            node->get_store()->list_replicas().size()));
+      for (BlockStore* store : node->list_stores()) {
+        if (store->get_space_level() != SpaceLevel::kAvailable &&
+            get_fill_ratio(*store) < kMinFillRatioOfFullStore) {
+          violations_.report(fmt::format(
+              "space: {} refuses writes at fill_ratio={:.2f} metadata_bytes={} replica_count={}",
+              node->get_name(), get_fill_ratio(*store), store->get_statistics().metadata_bytes,
+              store->list_replicas().size()));
+        }
       }
     }
     schedule_check();

@@ -45,7 +45,7 @@ void TearMonitor::record_torn_blocks() {
     if (node->get_store() == nullptr || torn_blocks_.empty()) {
       continue;
     }
-    for (const StoredReplica* replica : node->get_store()->list_replicas()) {
+    for (const StoredReplica* replica : node->list_replicas()) {
       for (const LogEntry& entry : replica->get_log_tail()) {
         if (!entry.is_readable()) {
           record_torn_write(*replica, entry);

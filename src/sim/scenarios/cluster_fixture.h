@@ -20,11 +20,12 @@ class ClusterFixture : public testing::Test {
 
   explicit ClusterFixture(size_t node_count, uint64_t device_size = 32 << 20,
                           Duration scrub_interval = 24h)
-      : scenario_{.node_count = node_count,
-                  .device_size = device_size,
-                  .log_cache_bytes = 256 << 10,
-                  .scrub_interval = scrub_interval,
-                  .disk_latency = {20us, 200us}} {
+      : ClusterFixture(Scenario{.node_count = node_count,
+                                .device_size = device_size,
+                                .log_cache_bytes = 256 << 10,
+                                .scrub_interval = scrub_interval,
+                                .disk_latency = {20us, 200us}}) {}
+  explicit ClusterFixture(Scenario scenario) : scenario_(std::move(scenario)) {
     log_.set_cluster(&cluster);
   }
   ~ClusterFixture() override { log_.set_cluster(nullptr); }

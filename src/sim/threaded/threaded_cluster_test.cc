@@ -33,32 +33,46 @@ const std::vector kClientRoles{PeerRole::kAdmin, PeerRole::kManager, PeerRole::k
 
 void report_fatal_error(const Error& error) { ADD_FAILURE() << error.message; }
 
-// A node on a thread of its own.
+// A node whose shards run on two threads of its own.
 class NodeThread {
  public:
   NodeThread(const fs::path& device_path, const NodeOptions& options,
-             tls::Credential::Pointer credential)
-      : thread_(
-            SecureThread::start_thread({"node", kLoopOptions, std::move(credential), kClientRoles})
-                .value()) {
+             const tls::Credential::Pointer& credential)
+      : thread_(start_thread(credential)), other_thread_(start_thread(credential)) {
     thread_->run_and_wait([&] {
       device_ = FileDevice::open(thread_->get_loop(), device_path).value();
       node_.emplace(thread_->get_runtime(), *device_, scheduler_.emplace(thread_->get_loop()),
-                    options, report_fatal_error);
+                    options, report_fatal_error, [this](size_t) { return assign_threads(); });
     });
   }
   ~NodeThread() {
     thread_->run_and_wait([this] {
       node_.reset();
+      shard_threads_.reset();
       scheduler_.reset();
       device_.reset();
     });
   }
 
  private:
+  static std::unique_ptr<SecureThread> start_thread(const tls::Credential::Pointer& credential) {
+    return SecureThread::start_thread({"node", kLoopOptions, credential, kClientRoles}).value();
+  }
+  std::vector<ShardThread> assign_threads() {
+    const std::array<LoopThread*, 1> other_threads = {other_thread_.get()};
+    const auto open_device = [this](size_t) -> std::unique_ptr<Device> {
+      return device_->share_with(other_thread_->get_loop());
+    };
+    shard_threads_.emplace(thread_->get_runtime(), *device_, other_threads, open_device,
+                           PacedSchedulerOptions());
+    return shard_threads_->get_threads();
+  }
+
   std::unique_ptr<SecureThread> thread_;
+  std::unique_ptr<SecureThread> other_thread_;
   std::unique_ptr<FileDevice> device_;
   std::optional<PacedScheduler> scheduler_;
+  std::optional<ShardThreadSet> shard_threads_;
   std::optional<Node> node_;
 };
 
@@ -116,7 +130,6 @@ class ThreadedClusterTest : public testing::Test {
  protected:
   ThreadedClusterTest() {
     for (size_t index = 0; index < kNodeCount; ++index) {
-      node_addresses.push_back(find_free_address());
       node_credentials.push_back(issue_credential(PeerRole::kNode, get_node_name(index)));
       EXPECT_TRUE(FileDevice::create_file(get_device_path(index), kDeviceBytes));
       start_node(index);
@@ -144,9 +157,10 @@ class ThreadedClusterTest : public testing::Test {
     nodes[index].emplace(get_device_path(index),
                          NodeOptions{.name = get_node_name(index),
                                      .host = get_node_name(index),
-                                     .listen_address = node_addresses[index],
+                                     .listen_address = "127.0.0.1:0",
                                      .manager_addresses = {manager_address},
                                      .ticket_keys = {kTicketKey},
+                                     .format_shard_count = 3,
                                      .file_identity = 1},
                          node_credentials[index]);
   }
@@ -195,7 +209,6 @@ class ThreadedClusterTest : public testing::Test {
                   ManagerOptions{"manager", manager_address, {kTicketKey}}, report_fatal_error};
   SecureRuntime admin_runtime{*loop, issue_credential(PeerRole::kAdmin, "admin")};
   AdminClient admin{admin_runtime.get_runtime(), {manager_address}, {.leader_timeout = 300s}};
-  std::vector<std::string> node_addresses;
   std::vector<tls::Credential::Pointer> node_credentials;
   std::array<std::optional<NodeThread>, kNodeCount> nodes;
 

@@ -75,6 +75,7 @@ void CloneInjector::clone_node() {
   NodeHost& original = *draw_element(random_, cluster_.get_nodes());
   spdlog::info("clone {}", original.get_name());
   process_.set_identity({PeerRole::kNode, original.get_name()});
+  disk_.set_size(original.get_disk_size());
   disk_.restore_image(original.get_disk().get_image());
   device_ = disk_.open_device(process_);
   scheduler_ = std::make_unique<PacedScheduler>(process_);

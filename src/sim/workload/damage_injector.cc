@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/rare_path.h"
 #include "sim/cluster/random_choice.h"
 #include "sim/history/sector_pattern.h"
 
@@ -48,7 +49,7 @@ std::vector<WriteId> DamageInjector::list_exposed_writes(NodeHost& node) const {
       node.get_disk().is_hanging() == cluster_.get_scenario().has_feature(Feature::kTailRot)) {
     return ids;
   }
-  for (const StoredReplica* replica : node.get_store()->list_replicas()) {
+  for (const StoredReplica* replica : node.list_replicas()) {
     const GroupId group_id = replica->get_group_id();
     for (const LogEntry& entry : replica->get_log_tail()) {
       const auto has_third_copy = [&](const auto& other) {
@@ -93,10 +94,10 @@ void DamageInjector::inject_damage() {
       victim_.crash(CrashKind::kPowerLoss);
       return replace_image(std::exchange(old_image_, disk_.get_image()));
     case Damage::kOldDisk:
-      return replace_image(old_image_);
+      return roll_back_disk();
     case Damage::kRecentDisk:
       if (random_.draw_chance(0.5)) {
-        return replace_image(old_image_);
+        return roll_back_disk();
       }
       old_image_ = disk_.get_image();
       return;
@@ -110,18 +111,24 @@ void DamageInjector::inject_damage() {
 }
 
 bool DamageInjector::may_crash(const Host& host) {
-  BlockStore* store = victim_.get_store();
-  if (&host != &victim_ || store == nullptr) {
+  const std::vector<BlockStore*> stores = victim_.list_stores();
+  if (&host != &victim_ || stores.empty()) {
     return true;
   }
   const uint64_t damaged_write_count = disk_.get_statistics().damaged_write_count;
   if (std::exchange(damaged_write_count_, damaged_write_count) != damaged_write_count) {
-    safe_journal_sequence_ = store->get_journal_sequence() + kProvingRecordCount;
+    safe_journal_sequences_.clear();
+    for (const BlockStore* store : stores) {
+      safe_journal_sequences_.push_back(store->get_journal_sequence() + kProvingRecordCount);
+    }
   }
-  if (store->get_journal_sequence() >= safe_journal_sequence_) {
-    safe_journal_sequence_ = 0;
+  for (size_t index = 0; index < std::min(stores.size(), safe_journal_sequences_.size()); ++index) {
+    if (stores[index]->get_journal_sequence() < safe_journal_sequences_[index]) {
+      return false;
+    }
   }
-  return safe_journal_sequence_ == 0;
+  safe_journal_sequences_.clear();
+  return true;
 }
 
 void DamageInjector::start_host(Host& host) const {
@@ -228,6 +235,24 @@ void DamageInjector::enable_device_errors(double DiskOptions::*probability, Dura
   disk_.get_options().*probability = draw_one_of(random_, {0.05, 0.3, 1.0});
   schedule_event(draw_log_uniform(random_, 500us, max_duration),
                  [this, probability] { disk_.get_options().*probability = 0; });
+}
+
+void DamageInjector::roll_back_disk() {
+  const std::vector<DeviceSpan> ranges = victim_.list_shard_ranges();
+  if (ranges.size() < 2 || random_.draw_chance(0.3)) {
+    replace_image(old_image_);
+    return;
+  }
+  count_rare_path<"sim.shard_rolled_back">();
+  const DeviceSpan range = draw_element(random_, ranges);
+  spdlog::info("roll back the range at offset={}", range.offset);
+  victim_.crash(CrashKind::kKill);
+  const uint64_t first_block = range.offset / kBlockSize;
+  const uint64_t end_block = range.get_end() / kBlockSize;
+  SimulatedDisk::Image image = disk_.get_image();
+  image.erase(image.lower_bound(first_block), image.lower_bound(end_block));
+  image.insert(old_image_.lower_bound(first_block), old_image_.lower_bound(end_block));
+  replace_image(std::move(image));
 }
 
 void DamageInjector::replace_image(SimulatedDisk::Image image) {

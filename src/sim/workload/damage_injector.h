@@ -39,6 +39,8 @@ class DamageInjector {
   std::vector<NodeHost*> shuffle_other_nodes();
   std::vector<WriteId> list_exposed_writes(NodeHost& node) const;
   void enable_device_errors(double SimulatedDisk::Options::*probability, Duration max_duration);
+  // Of the whole disk, or with several shards often of one range.
+  void roll_back_disk();
   void replace_image(SimulatedDisk::Image image);
   void schedule_event(Duration delay, Callback<> callback);
 
@@ -51,7 +53,7 @@ class DamageInjector {
   SimulatedDisk& disk_;
   SimulatedDisk::Image old_image_;
   uint64_t damaged_write_count_;
-  uint64_t safe_journal_sequence_ = 0;
+  std::vector<uint64_t> safe_journal_sequences_;  // By shard. Empty once all have reached theirs.
   bool is_host_lost_ = false;
   Lifetime lifetime_;
 };

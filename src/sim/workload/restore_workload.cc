@@ -331,9 +331,7 @@ bool RestoreWorkload::has_group_without_quorum(uint64_t volume_id) const {
   // The groups of a resize have no record if a deletion has left too few of their copies.
   std::vector<int> copy_counts;  // By group index.
   for (const auto& node : cluster_.get_nodes()) {
-    for (const StoredReplica* replica : node->get_store() != nullptr
-                                            ? node->get_store()->list_replicas()
-                                            : std::vector<StoredReplica*>()) {
+    for (const StoredReplica* replica : node->list_replicas()) {
       const ReplicaLabel& label = replica->get_metadata().label;
       if (label.volume_id == volume_id && !replica->get_metadata().is_spare) {
         const uint64_t size_bytes =

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+#include "base/shard_limits.h"
+
 namespace steadydisk {
 namespace {
 
@@ -10,6 +13,9 @@ constexpr uint64_t kMagic = 0x4b53494459445453;  // "STDYDISK"
 // follow its fields.
 constexpr uint32_t kOverflowVersion = 3;
 constexpr size_t kHashedBytes = 512 - sizeof(uint64_t);
+// A shard of a device that has several stores its ShardLabel and its format_version here. The
+// version before its fields is at least kShardVersion, so that an older release refuses it.
+constexpr size_t kShardLabelOffset = 224;
 constexpr uint64_t kMinJournalBlocks = 64;
 constexpr uint64_t kMaxJournalBlocks = 32768;
 // A small device gives a larger share to the reserve, up to this size. It must hold several of the
@@ -18,6 +24,15 @@ constexpr uint64_t kSmallReserveSlots = 1024;
 constexpr uint64_t kFullFreePercent = 5;
 // The fewest slots between the write limit and the reserve, which let a rebuild finish.
 constexpr uint64_t kMinRebuildPercent = 1;
+
+bool is_shard_label_valid(const Superblock& superblock) {
+  const ShardLabel& label = superblock.shard;
+  if (label.device_id == 0 || label.index != 0) {
+    return label.table.empty() && label.index < kMaxShardCount;
+  }
+  return label.device_id == superblock.store_id && label.table.size() > 1 &&
+         label.table.size() <= kMaxShardCount && label.table[0] == make_table_entry(superblock);
+}
 
 }  // namespace
 
@@ -44,11 +59,20 @@ Buffer encode_superblock(const Superblock& superblock) {
   encoder.encode(kMagic);
   const bool has_overflow =
       superblock.format_version < kOverflowVersion && superblock.overflow_index.block != kNoSlot;
-  encoder.encode(has_overflow ? kOverflowVersion : uint32_t{superblock.format_version});
+  const bool is_shard = superblock.shard.device_id != 0;
+  const uint32_t version = has_overflow ? kOverflowVersion : superblock.format_version;
+  encoder.encode(is_shard ? std::max<uint32_t>(version, kShardVersion) : version);
   encoder.encode(superblock);
   if (has_overflow) {
     encoder.encode(superblock.format_version);
     encoder.encode(superblock.overflow_index);
+  }
+  STEADYDISK_CHECK(bytes.size() <= kShardLabelOffset, "size={}", bytes.size());
+  if (is_shard) {
+    bytes.resize(kShardLabelOffset);
+    encoder.encode(superblock.shard);
+    encoder.encode(version);
+    STEADYDISK_CHECK(bytes.size() <= kHashedBytes, "size={}", bytes.size());
   }
   bytes.resize(kHashedBytes);
   encoder.encode(compute_hash(bytes));
@@ -74,10 +98,16 @@ Result<Superblock> decode_superblock(std::span<const std::byte> block) {
                       "the store has format_version={}, and this program supports {}", version,
                       kNewestVersion);
   }
+  Superblock superblock;
+  Decoder label_decoder(block.first(kHashedBytes).subspan(kShardLabelOffset));
+  const bool is_label_complete = label_decoder.decode(superblock.shard) &&
+                                 (superblock.shard.device_id == 0 ||
+                                  (label_decoder.decode(version) && version <= kNewestVersion));
   const bool has_overflow = version == kOverflowVersion;
-  Superblock superblock{.format_version = static_cast<FormatVersion>(version)};
+  superblock.format_version = static_cast<FormatVersion>(version);
   Decoder field_decoder(block.last(decoder.get_remaining_size()), superblock.format_version);
-  if (!field_decoder.decode(superblock) ||
+  if (!is_label_complete || !field_decoder.decode(superblock) ||
+      !is_shard_label_valid(superblock) ||
       (has_overflow && !(field_decoder.decode(superblock.format_version) &&
                          field_decoder.decode(superblock.overflow_index))) ||
       superblock.format_version < kOldestVersion ||

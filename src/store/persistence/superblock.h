@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "group/replica_cost.h"
+#include "store/persistence/shard_table.h"
 #include "store/persistence/store_device.h"
 #include "store/versions/store_state.h"
 
@@ -72,6 +73,8 @@ struct Superblock {
   BlockReference overflow_index;               // See CheckpointSpace.
   BlockReference overflow_index_copy;
   BlockReference log_parity;  // The LogParity of the pages from `log_start` to `log_end`.
+  // At a fixed offset, whatever the version, because a layout must not raise the cluster version.
+  ShardLabel shard;
 
   STEADYDISK_FIELDS(store_id, block_count, write_count, generation, journal_start, log_start,
                     log_end, last_page_hash, pass_cursor)
@@ -79,6 +82,11 @@ struct Superblock {
   STEADYDISK_FIELDS_SINCE(5, overflow_index_copy, log_parity)
   STEADYDISK_FIELDS_SINCE(kPagedMapVersion, log_split_position)
 };
+
+inline ShardTableEntry make_table_entry(const Superblock& superblock) {
+  return {static_cast<uint32_t>(superblock.block_count),
+          static_cast<uint32_t>(superblock.store_id)};
+}
 
 Buffer encode_superblock(const Superblock& superblock);
 // Fails with kInvalidArgument if `block` belongs to no store, with kUnsupportedVersion, or with

@@ -78,16 +78,8 @@ class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
           "the device holds no store: check its path, or run `steadydisk format` on it"));
       return;
     }
-    superblock_.store_id = std::max<uint64_t>(random_.draw_bits(), 1);
-    superblock_.block_count = std::min(device_.get_size() / kBlockSize, Geometry::kMaxBlockCount);
-    superblock_.last_page_hash = superblock_.store_id;
-    reset_journal(device_, Geometry(superblock_.block_count).journal,
-                  {superblock_.store_id, superblock_.generation},
-                  [self = shared_from_this()] { self->write_copies(); });
-  }
-
-  void write_copies() {
-    write_superblocks(device_, superblock_, [self = shared_from_this()] {
+    superblock_ = make_empty_superblock(random_, device_.get_size());
+    format_store(device_, 0, superblock_, [self = shared_from_this()] {
       self->on_done_(LoadedSuperblock{self->superblock_});
     });
   }
@@ -102,6 +94,24 @@ class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
 };
 
 }  // namespace
+
+Superblock make_empty_superblock(Random& random, uint64_t size_bytes) {
+  const uint64_t store_id = std::max<uint64_t>(random.draw_bits(), 1);
+  return {.store_id = store_id,
+          .block_count = std::min(size_bytes / kBlockSize, Geometry::kMaxBlockCount),
+          .last_page_hash = store_id};
+}
+
+void format_store(StoreDevice& device, uint64_t first_block, const Superblock& superblock,
+                  Callback<> on_done) {
+  BlockRing journal = Geometry(superblock.block_count).journal;
+  journal.first_block += first_block;
+  reset_journal(device, journal, {superblock.store_id, superblock.generation},
+                [&device, first_block, block = encode_superblock(superblock),
+                 on_done = std::move(on_done)]() mutable {
+                  write_block_copies(device, first_block, block, std::move(on_done));
+                });
+}
 
 void load_or_format_superblock(StoreDevice& device, Random& random, bool format_if_blank,
                                Callback<Result<LoadedSuperblock>> on_done) {
