@@ -365,7 +365,11 @@ TEST_F(ReplaceableHungDeviceTest, ControlEntriesDoNotFillNearlyFullMetadata) {
     group_count -= 16;
   }
   ASSERT_EQ(wait_until_healthy(), std::nullopt);
-  NodeHost& node = *cluster.get_nodes()[0];
+  // A full voter of "v" would also refuse the write below.
+  const std::vector<NodeHost*> voters = list_voters();
+  NodeHost& node = **std::ranges::find_if(cluster.get_nodes(), [&](const auto& host) {
+    return std::ranges::count(voters, host.get()) == 0;
+  });
   node.get_disk().set_hanging(true);
   const auto is_full = [&] {
     return node.get_store()->get_space_level() != SpaceLevel::kAvailable;

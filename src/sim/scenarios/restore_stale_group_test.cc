@@ -103,13 +103,17 @@ TEST_F(RestoreStaleGroupTest, DetachedVolumeKeepsItsCurrentGroup) {
 
 TEST_F(RestoreStaleGroupTest, VolumeWaitsForTheLastCurrentCopyAndKeepsEveryCopy) {
   detach_volume("w");
+  // The first two voters lose their disks, which can also hold stale copies.
+  std::vector<NodeHost*> lost_nodes = list_group_nodes(get_volume("w").groups(0), 3);
+  lost_nodes.pop_back();
   const auto count_served_copies = [&] {
     const uint64_t volume_id = get_volume("w").id();
     size_t count = 0;
     for (NodeHost* node : list_nodes()) {
       count += std::ranges::count_if(node->get_store()->list_replicas(), [&](const auto* replica) {
         return replica->get_metadata().label.volume_id == volume_id &&
-               replica->get_applied_state().head.volume_size_bytes != 0;
+               replica->get_applied_state().head.volume_size_bytes != 0 &&
+               std::ranges::count(lost_nodes, node) == 0;
       });
     }
     return count;
@@ -120,7 +124,7 @@ TEST_F(RestoreStaleGroupTest, VolumeWaitsForTheLastCurrentCopyAndKeepsEveryCopy)
   EXPECT_THAT(get_status().causes(),
               testing::Contains(testing::HasSubstr("it waits for nodes " + late_node.get_name())));
   start_late_node(late_node);
-  EXPECT_GE(count_served_copies(), copy_count - 2);
+  EXPECT_GE(count_served_copies(), copy_count);
   EXPECT_NE(late_node.find_replica(current_group_id_), nullptr);
 }
 
