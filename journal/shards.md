@@ -57,6 +57,18 @@ the address of a replaced store that has no member, so only present shards count
 because two hold each write. One lost device with two shards looked like two, and a creation waited for good (seed 270
 of the first 300 with shards). Those rules now count names, like the ones for mass failure.
 
+## Measurement
+
+Three nodes with TLS on tmpfs, three gateways, six disks at depth 32, 8 KiB writes for 5 s, alternating. Everything
+shared ten CPUs, and was built with Clang at `-O1`, so only the ratio means anything.
+
+| Shards and threads | Writes a second | p99, ms |
+| --- | --- | --- |
+| 1 | 50,900; 46,600; 45,100 | 11.7; 12.1; 12.3 |
+| 2 | 71,100; 74,900; 75,100 | 8.1; 7.0; 7.3 |
+
+That is 1.6 times, with all ten CPUs in use. Four threads and `dense` at full scale have not been measured.
+
 ## Not done
 
 - A shard is charged for its share of the resident memory, or for its own maps if they are larger. Budget does not move

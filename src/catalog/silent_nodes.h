@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <set>
 #include <string_view>
+#include <utility>
 
 #include "catalog/catalog.pb.h"
 
@@ -16,11 +17,12 @@ namespace steadydisk {
 inline bool may_silent_nodes_hold(
     const proto::ClusterRecord& cluster, int copy_count,
     absl::FunctionRef<const proto::NodeRecord&(uint32_t /*node_id*/)> get_node) {
-  std::set<std::string_view> silent_names;  // The shards of a node count once.
+  // With the host. The shards of a node count once.
+  std::set<std::pair<std::string_view, std::string_view>> silent_names;
   bool is_any_store_known = false;
   for (const uint32_t id : cluster.silent_node_ids()) {
     if (const proto::NodeRecord& node = get_node(id); !node.is_replaced()) {
-      silent_names.insert(node.name());
+      silent_names.emplace(node.name(), node.host());
       is_any_store_known |= node.store_id() != 0;
     }
   }

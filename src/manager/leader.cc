@@ -36,10 +36,11 @@ void prefetch_reported_groups(const ClusterState& state, const proto::NodeHeartb
 // two nodes silent, a merge adopts every volume that exists.
 bool has_unlisted_export(ClusterState& state, const proto::RegisterGateway& request) {
   const proto::ClusterRecord& cluster = state.get_cluster_record();
-  std::set<std::string_view> silent_names;  // The shards of a node count once.
+  // With the host. The shards of a node count once.
+  std::set<std::pair<std::string_view, std::string_view>> silent_names;
   for (const NodeId id : cluster.silent_node_ids()) {
     if (const NodeState& node = state.get_node(id); !node.is_up() && !node.record.is_replaced()) {
-      silent_names.insert(node.record.name());
+      silent_names.emplace(node.record.name(), node.record.host());
     }
   }
   return request.cluster_id() == state.get_cluster_id() &&

@@ -109,10 +109,10 @@ std::optional<std::string> find_gateway_evidence(ClusterState& state,
 
 // The shards of a node count once, since they hold at most one of the copies of a write.
 size_t count_silent_nodes(const ClusterState& state) {
-  absl::flat_hash_set<std::string_view> names;
+  absl::flat_hash_set<std::pair<std::string_view, std::string_view>> names;  // With the host.
   for (const NodeState& node : state.get_nodes()) {
     if (!node.is_up() && !node.record.is_replaced()) {
-      names.insert(node.record.name());
+      names.emplace(node.record.name(), node.record.host());
     }
   }
   return names.size();
