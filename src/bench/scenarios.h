@@ -46,7 +46,7 @@ struct Scenario {
   bool has_storm_fault;  // Whether is_victim_slow and pauses_second_node apply.
 };
 
-inline constexpr std::array<Scenario, 27> kScenarios = {{
+inline constexpr std::array<Scenario, 28> kScenarios = {{
     {"storm", "Lose a node, snapshot every disk and delete the older snapshots", run_storm, true},
     {"rough", "The storm with packet loss, pauses, black holes, stalls and discards", run_rough,
      false},
