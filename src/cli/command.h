@@ -27,7 +27,7 @@ struct CommandContext {
   // Returns a function (name, description, run) that adds a subcommand of `parent`, whose action is
   // run(context, *arguments).
   template <typename Arguments>
-  auto bind_command_group(CLI::App& parent, std::shared_ptr<Arguments> arguments) {
+  auto bind_command_group(CLI::App& parent, const std::shared_ptr<Arguments>& arguments) {
     return [this, &parent, arguments](const char* name, const char* description,
                                       auto run) -> CLI::App& {
       return add_command(parent, name, description,

@@ -16,7 +16,7 @@ class GroupCommandTest : public testing::Test {
   }
 
   template <typename... Arguments>
-  Result<CommitReply> run_command(Arguments... arguments) {
+  Result<CommitReply> run_command(const Arguments&... arguments) {
     std::optional<Result<CommitReply>> result;
     std::optional<GroupCommand> command;
     command.emplace(pool, 1, arguments..., [&](Result<CommitReply> reply) {

@@ -80,6 +80,7 @@ class Replica {
 
   // `channel` is the connection that carried the message. A message for a spare is dropped.
   template <typename MessageType>
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): some overloads consume it.
   void receive_message(ChannelId channel, MessageType message) {
     if constexpr (requires { handle_message(channel, std::move(message)); }) {
       handle_message(channel, std::move(message));

@@ -115,6 +115,7 @@ class TestMember final : public Transport {
   StoreMark get_mark() const { return {1, store_->get_journal_sequence()}; }
 
   template <typename T>
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): some overloads consume it.
   void dispatch_message(ChannelId channel, T body) {
     constexpr bool is_for_client = requires { body.request_id; };
     if constexpr (!is_for_client && requires { body.header; }) {

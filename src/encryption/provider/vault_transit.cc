@@ -129,7 +129,7 @@ class VaultWrapper final : public KeyWrapper {
                                                                               : kOriginPattern)))) {
       return post_request(location, request, /*follows_redirect=*/false);
     }
-    const auto response = nlohmann::json::parse(response_text, nullptr, /*allow_exceptions=*/false);
+    auto response = nlohmann::json::parse(response_text, nullptr, /*allow_exceptions=*/false);
     if (status / 100 != 2) {
       return make_error(status >= 500 || status == 429 || status == kRedirectStatus
                             ? ErrorCode::kUnavailable

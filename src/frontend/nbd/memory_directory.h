@@ -122,13 +122,13 @@ class MemoryDirectory final : public VolumeDirectory {
                            size <= get_size() - offset,
                        "offset={} size={}", offset, size);
       ++state_.request_count;
-      loop_.start_timer(
-          loop_.get_time() + state_.latency,
-          lifetime_.bind([this, offset, size, operation, on_done = std::move(on_done)]() mutable {
-            on_done(state_.injected_error
-                        ? tl::unexpected(*state_.injected_error)
-                        : operation(std::span(state_.bytes).subspan(offset, size)));
-          }));
+      loop_.start_timer(loop_.get_time() + state_.latency,
+                        lifetime_.bind([this, offset, size, operation = std::move(operation),
+                                        on_done = std::move(on_done)]() mutable {
+                          on_done(state_.injected_error
+                                      ? tl::unexpected(*state_.injected_error)
+                                      : operation(std::span(state_.bytes).subspan(offset, size)));
+                        }));
     }
 
     EventLoop& loop_;
