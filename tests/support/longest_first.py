@@ -5,8 +5,9 @@ import collections
 import pytest
 
 CACHE_KEY = "steadydisk/durations"
-# Shorter tests stay in file order, in which they share their module's fixtures.
-MIN_REORDERED_SECONDS = 30
+# Long tests have large stores, so they must not all run at once. The others stay in file order, in
+# which they share their module's fixtures.
+REORDERED_UNIT_COUNT = 6
 
 
 def get_work_unit(node_id: str) -> str:
@@ -23,11 +24,8 @@ class LongestFirstOrder:
 
     @pytest.hookimpl(trylast=True)
     def pytest_collection_modifyitems(self, items: list[pytest.Item]) -> None:
-        def get_sort_key(item: pytest.Item) -> float:
-            seconds = self.earlier_seconds.get(get_work_unit(item.nodeid), 0)
-            return -seconds if seconds >= MIN_REORDERED_SECONDS else 0
-
-        items.sort(key=get_sort_key)
+        longest = dict(collections.Counter(self.earlier_seconds).most_common(REORDERED_UNIT_COUNT))
+        items.sort(key=lambda item: -longest.get(get_work_unit(item.nodeid), 0))
 
     def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
         self.measured_seconds[get_work_unit(report.nodeid)] += report.duration
