@@ -15,7 +15,7 @@ TEST_F(PrimaryTest, CommitsOnlyOnTwoDurableCopies) {
 }
 
 TEST_F(PrimaryTest, CommitsWithoutItsOwnDeviceUntilItsBacklogIsFull) {
-  constexpr size_t kWriteCount = NodeContext::kMaxPendingStoreBytes / kBlockSize / 32;
+  constexpr size_t kWriteCount = BacklogLimit::kBaseBytes / kBlockSize / 32;
   get_member(1).get_disk().set_hanging(true);
   Mutation write;
   uint64_t request_id = 0;

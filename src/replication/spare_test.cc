@@ -203,7 +203,7 @@ TEST_F(SpareTest, WritesStallAtTheBoundOfTheBacklog) {
   while (write_count < 1000 && write_block(1, 0, 2 + write_count)) {
     ++write_count;
   }
-  EXPECT_EQ(write_count, HedgePolicy::kMaxEntryCount);
+  EXPECT_EQ(write_count, HedgePolicy::kMinEntryCount);
 }
 
 TEST_F(SpareTest, SpareAsksTheVotersAfterALostRelease) {

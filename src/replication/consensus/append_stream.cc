@@ -21,6 +21,15 @@ constexpr int kIterationsPerAcknowledgement = 4;
 constexpr Duration kMaxHostAllowance = 2s;
 constexpr Duration kHostAllowanceLifetime = 5s;
 
+// A follower confirms a hedge only for entries in its log. So while the group commits no faster
+// than it, the window covers all that may be hedged.
+bool is_in_window(const MemberContext& context, LogIndex start_index, LogIndex index) {
+  const LogIndex end_index = start_index + kWindowEntryCount;
+  const LogIndex commit_index = context.log.get_commit_index();
+  return index <= end_index ||
+         (commit_index <= end_index && context.node.may_hedge_entries(index - commit_index));
+}
+
 }  // namespace
 
 AppendStream::AppendStream(MemberContext& context, Term term, Member backup, LogIndex next_index)
@@ -41,7 +50,7 @@ void AppendStream::send_entries() {
     record_progress();
   }
   while (!is_paused_ && next_index_ <= log.get_last_index() &&
-         next_index_ <= window_start_index_ + kWindowEntryCount &&
+         is_in_window(*context_, window_start_index_, next_index_) &&
          context_->node.transport.has_send_capacity(backup_.node_id)) {
     if (next_index_ <= log.get_base_index()) {
       count_rare_path<"replication.install_sent">();

@@ -443,7 +443,11 @@ void Primary::answer_waiters() {
          waiters_.front().threshold <= context_.log.get_commit_index()) {
     Waiter& waiter = waiters_.front();
     if (waiter.is_mutation) {
-      context_.node.statistics.commit_latency.record(context_.node.get_time() - waiter.start_time);
+      const Duration latency = context_.node.get_time() - waiter.start_time;
+      context_.node.statistics.commit_latency.record(latency);
+      if (waiter.secured_latency > Duration::zero()) {
+        context_.node.hedge_policy.record_secured_commit(waiter.secured_latency, latency);
+      }
       answer_mutation(waiter);
     } else {
       --control_waiter_count_;
@@ -514,6 +518,7 @@ void Primary::answer_mutation(Waiter& waiter) {
   if (!std::exchange(waiter.is_answered, true)) {
     NodeContext& node = context_.node;
     if (waiter.threshold > context_.log.get_commit_index()) {
+      waiter.secured_latency = node.get_time() - waiter.start_time;
       node.hedge_policy.record_secured_write();
     } else {
       node.hedge_policy.record_write(waiter.appended_bytes, node.get_time() - waiter.start_time);

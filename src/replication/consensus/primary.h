@@ -48,6 +48,7 @@ class Primary {
     // Its data is being compared. Replies are cumulative, so no later waiter is answered meanwhile.
     bool is_comparing = false;
     bool is_snapshot_update = false;
+    Duration secured_latency = Duration::zero();  // Zero unless it was answered before its commit.
   };
   struct CommittedUpdate {
     Waiter waiter;

@@ -4,14 +4,19 @@
 
 namespace steadydisk {
 
-void HedgePolicy::add_token() {
-  // Until a failed voter is replaced, each write of a group with a slow survivor is hedged.
-  constexpr size_t kMaxBurstEntryCount = 1024;
-  token_count_ = std::min(token_count_ + 1, kMaxBurstEntryCount * kWritesPerHedgedEntry);
+size_t HedgePolicy::compute_max_entry_count(uint64_t reserve_bytes) {
+  constexpr uint64_t kReserveBytesPerEntry = 32 << 10;
+  return std::clamp<uint64_t>(reserve_bytes / kReserveBytesPerEntry, kMinEntryCount,
+                              kMaxEntryCount);
+}
+
+// Until two stalled devices resume, each write of their groups is hedged, and none is refunded.
+void HedgePolicy::add_tokens(size_t count) {
+  token_count_ = std::min(token_count_ + count, kMaxEntryCount * kWritesPerHedgedEntry);
 }
 
 void HedgePolicy::record_write(size_t data_bytes, Duration latency) {
-  add_token();
+  add_tokens(1);
   SizeClass& size_class = classes_[get_class(data_bytes)];
   size_class.latencies[size_class.write_count++ % kSampleCount] = latency;
   if (size_class.write_count % (kSampleCount / 8) != 0) {

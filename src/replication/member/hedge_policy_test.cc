@@ -47,5 +47,15 @@ TEST(HedgePolicyTest, HedgesOneWriteInEightWhenAllAreLate) {
   EXPECT_EQ(hedged_count, 1000);
 }
 
+TEST(HedgePolicyTest, OnlyAHedgeThatHalvedTheLatencyIsRefunded) {
+  HedgePolicy policy;
+  ASSERT_TRUE(policy.take_budget(HedgePolicy::kMaxEntryCount));
+  policy.record_secured_commit(10ms, 15ms);
+  EXPECT_FALSE(policy.take_budget(1));
+  policy.record_secured_commit(2ms, 15ms);
+  EXPECT_TRUE(policy.take_budget(1));
+  EXPECT_FALSE(policy.take_budget(1));
+}
+
 }  // namespace
 }  // namespace steadydisk

@@ -11,6 +11,7 @@
 
 #include "base/histogram.h"
 #include "io/runtime.h"
+#include "replication/member/backlog_limit.h"
 #include "replication/member/fetch_window.h"
 #include "replication/member/fill_queue.h"
 #include "replication/member/hedge_policy.h"
@@ -55,6 +56,7 @@ class Transport {
 struct ReplicationOptions {
   size_t log_cache_bytes = 0;
   bool wait_for_all_copies = false;
+  size_t backlog_bytes = BacklogLimit::kBaseBytes;
 };
 
 struct ReplicationStatistics {
@@ -72,9 +74,6 @@ struct ReplicationStatistics {
 
 // What all replicas of one node share. It outlives them.
 struct NodeContext {
-  // Above this many bytes of changes that are not yet durable, the node accepts no more writes.
-  static constexpr size_t kMaxPendingStoreBytes = size_t{16} << 20;
-
   Runtime runtime;
   BlockStore& store;
   BackgroundScheduler& scheduler;
@@ -93,6 +92,7 @@ struct NodeContext {
   size_t queued_fetch_count = 0;
   size_t spare_log_bytes = 0;
   HedgePolicy hedge_policy;
+  mutable BacklogLimit backlog_limit{options.backlog_bytes};
   absl::btree_map<NodeId, size_t> uncommitted_bytes_by_peer;  // Maintained by SpaceCredit.
   Instant space_wait_deadline;  // Until then, a write that finds a store full waits for space.
   FillQueue fill_queue;
@@ -103,7 +103,18 @@ struct NodeContext {
   ReplicationStatistics statistics;
 
   Instant get_time() const { return runtime.loop.get_time(); }
-  bool is_store_backlogged() const { return store.get_pending_bytes() > kMaxPendingStoreBytes; }
+  // If true, the node accepts no more writes.
+  bool is_store_backlogged() const { return backlog_limit.is_exceeded(store, get_time()); }
+  // Whether a group may hedge with that many uncommitted entries.
+  bool may_hedge_entries(size_t count) const {
+    return count <= HedgePolicy::kMinEntryCount ||
+           count <= HedgePolicy::compute_max_entry_count(store.get_statistics().reserve_bytes);
+  }
+  // What the backlog and the spares hold beyond their usual limits.
+  size_t count_borrowed_bytes() const {
+    return std::max(store.get_pending_bytes(), BacklogLimit::kBaseBytes) +
+           std::max(spare_log_bytes, BacklogLimit::kBaseBytes) - 2 * BacklogLimit::kBaseBytes;
+  }
   uint32_t get_device_delay_us() const {
     return static_cast<uint32_t>(std::min<Duration>(store.get_device_delay(), 1h) / 1us);
   }

@@ -103,7 +103,7 @@ bool Hedger::may_hedge() const {
   // After a restart, the primary must find the spare in its own stored log.
   return does_membership_permit_hedge() && log.is_membership_durable() && !has_uncommitted_doubt &&
          !head.is_reverting() &&
-         log.get_last_index() - log.get_commit_index() <= HedgePolicy::kMaxEntryCount &&
+         context_.node.may_hedge_entries(log.get_last_index() - log.get_commit_index()) &&
          !contains_member(context_.list_awaited_spares(), get_spare().id) &&
          !context_.node.options.wait_for_all_copies;
 }

@@ -10,11 +10,16 @@
 namespace steadydisk {
 namespace {
 
-constexpr size_t kMaxNodeLogBytes = size_t{16} << 20;
 // The primary releases the entries. The probes replace a release that was lost, or never sent
 // because the primary had changed.
 constexpr Duration kMinProbeInterval = 1s;
 constexpr Duration kMaxProbeInterval = 30s;
+
+bool are_spare_logs_full(const NodeContext& node) {
+  return node.spare_log_bytes >= BacklogLimit::kBaseBytes &&
+         node.spare_log_bytes - BacklogLimit::kBaseBytes >=
+             node.backlog_limit.compute_borrowable_bytes(node.store.get_statistics()) / 2;
+}
 
 }  // namespace
 
@@ -230,19 +235,23 @@ bool Spare::store_entry(LogPosition previous, LogEntry entry) {
     return true;
   }
   if (!contains_position(position)) {
-    if (!contains_position(previous) || node_.spare_log_bytes >= kMaxNodeLogBytes ||
-        node_.is_store_backlogged() || node_.store.get_space_level() != SpaceLevel::kAvailable) {
+    if (!contains_position(previous) || are_spare_logs_full(node_) || node_.is_store_backlogged() ||
+        node_.store.get_space_level() != SpaceLevel::kAvailable) {
       return false;
     }
     if (position.index <= get_last_index()) {
       count_rare_path<"replication.spare_log_truncated">();
       stored_.truncate_log(position.index);
     }
+    is_log_readable_ &= entry.is_readable();
     if (!stored_.append_entry(std::move(entry))) {
       return false;
     }
   }
-  return find_readable_position().index >= position.index;
+  const LogIndex readable_index =
+      is_log_readable_ ? get_last_index() : find_readable_position().index;
+  is_log_readable_ = readable_index == get_last_index();
+  return readable_index >= position.index;
 }
 
 void Spare::probe_voters() {

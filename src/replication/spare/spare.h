@@ -67,8 +67,9 @@ class Spare {
   StoredReplica& stored_;
   PromiseStore promises_{node_.store, stored_, /*on_durable=*/[] {}};
   PartialCopies partial_copies_{node_, stored_, /*on_saved=*/[] {}};
-  size_t log_bytes_ = 0;    // This spare's part of NodeContext::spare_log_bytes.
-  bool is_sealed_ = false;  // A SealRequest has arrived since the log was last empty.
+  size_t log_bytes_ = 0;          // This spare's part of NodeContext::spare_log_bytes.
+  bool is_sealed_ = false;        // A SealRequest has arrived since the log was last empty.
+  bool is_log_readable_ = false;  // If true, no write needs to scan the log for that.
   uint32_t probe_count_ = 0;
   Timer probe_timer_;
   Lifetime lifetime_;

@@ -8,7 +8,8 @@ namespace steadydisk::sim {
 // durations are virtual, so they test the protocol and not the machine.
 class DeviceStallFixture : public ClusterFixture {
  protected:
-  DeviceStallFixture() : ClusterFixture(12, /*device_size=*/2ULL << 30) {}
+  explicit DeviceStallFixture(size_t node_count = 12, uint64_t device_size = 2ULL << 30)
+      : ClusterFixture(node_count, device_size) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(ClusterFixture::SetUp());

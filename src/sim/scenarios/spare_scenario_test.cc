@@ -259,13 +259,39 @@ TEST_F(SpareScenarioTest, WritesStallAtTheBacklogLimitWithOneVoterDeadAndAnother
   size_t write_count = 0;
   do {
     start_write(write_count % kChunkCount, 2 + write_count);
-  } while (wait_for_requests(5s) && ++write_count <= HedgePolicy::kMaxEntryCount);
+  } while (wait_for_requests(5s) && ++write_count <= HedgePolicy::kMinEntryCount);
   EXPECT_GT(write_count, 0);
-  EXPECT_LE(write_count, HedgePolicy::kMaxEntryCount);
+  EXPECT_LE(write_count, HedgePolicy::kMinEntryCount);
   resume_disk(*voters[1]);
   EXPECT_TRUE(wait_for_requests());
   EXPECT_TRUE(verify_volume());
 }
+
+// The parameter is the index of the voter that stores the writes.
+class LongSecuredLogTest : public SpareScenarioTest, public testing::WithParamInterface<int> {
+ protected:
+  LongSecuredLogTest() : SpareScenarioTest(5, /*device_size=*/uint64_t{16} << 30) {}
+};
+
+TEST_P(LongSecuredLogTest, SurvivesASitePowerLossAndTheLossOfItsVoter) {
+  NodeHost& durable_voter = *voters[GetParam()];
+  ASSERT_TRUE(secure_write(durable_voter));
+  for (uint32_t count = 0; count < 450; ++count) {
+    start_write(count % kChunkCount, 3 + count);
+    ASSERT_TRUE(wait_for_requests(10ms)) << "count=" << count;
+  }
+  power_off_site();
+  const Duration start_time = world.get_elapsed_time();
+  start_site(&durable_voter);
+  EXPECT_TRUE(verify_volume());
+  EXPECT_LT(world.get_elapsed_time() - start_time, 10s);
+  EXPECT_TRUE(write_chunk(1, 2));
+  durable_voter.start();
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+  EXPECT_TRUE(verify_volume());
+}
+
+INSTANTIATE_TEST_SUITE_P(Voters, LongSecuredLogTest, testing::Values(0, 1));
 
 // An election needs two working devices, so the primary must stay where it is.
 class HungPrimaryTest : public SpareScenarioTest {
