@@ -45,7 +45,11 @@ In the simulator, with stores of 16 GiB, neither a stall of 2 s nor two devices 
 
 ## What remains
 
-- When a stalled device resumes, its node's loop was busy for 10 to 15 ms. `Journal::notify_waiters` runs every waiter at once.
-- With the slow FUSE devices, both nodes' loops stalled for 12 to 20 ms about once a second. The cause is unknown.
+- When a stalled device resumed, its node's loop was busy for 11 to 15 ms, because `Journal::notify_waiters` ran every waiter at once. It now runs
+  them in steps. The table precedes that change, and a limit of hedged entries that is 2.5 times lower on small stores.
+- With the slow FUSE devices, both nodes' loops stalled for 12 to 20 ms about once a second. In a trace, the thread slept only on FUSE's inode lock,
+  inside `io_uring_enter`. A block device has no such lock.
+- The random simulation's stores are too small to borrow. With a base limit of 32 KiB in a private build, 300 seeds passed, and extended the
+  backlog 42,047 times. `ReplicationOptions::backlog_bytes` is there for the simulator, but no scenario draws it yet.
 - A read scans the member's unapplied entries, which a stall lengthens.
 - A device whose backlog is already above 8 MiB when it stalls borrows nothing, and neither does a second stall within the drain.

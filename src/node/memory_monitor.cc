@@ -36,7 +36,7 @@ MemoryMonitor::MemoryMonitor(EventLoop& loop, const ShardOptions& options, Block
 
 bool MemoryMonitor::are_buffers_exhausted() const {
   return options_.read_resident_bytes != nullptr &&
-         get_used_buffer_bytes() > options_.max_buffer_bytes;
+         get_used_buffer_bytes() > options_.max_buffer_bytes + 2 * replicas_.count_borrowed_bytes();
 }
 
 void MemoryMonitor::sample_memory() {

@@ -18,6 +18,7 @@ namespace steadydisk {
 class ReplicaSet {
  public:
   explicit ReplicaSet(NodeContext& context) : context_(context) {}
+  size_t count_borrowed_bytes() const { return context_.count_borrowed_bytes(); }
 
   // Starts a member for every stored replica. `mark` is the store's mark at this start. The members
   // must be stopped, and the store synced since.

@@ -10,6 +10,26 @@ VersionBatch make_batch(BlockNumber block, LogIndex index, const Buffer& data) {
           .data = data};
 }
 
+TEST_F(BlockStoreTest, WaitersOfAStalledDeviceRunInOrderedSteps) {
+  constexpr int kWaiterCount = 4000;
+  int notified_count = 0;
+  int first_step_count = 0;
+  Timer timer(process);
+  store->set_node_metadata("changed");
+  for (int index = 0; index < kWaiterCount; ++index) {
+    store->sync([&, index] {
+      EXPECT_EQ(notified_count++, index);
+      if (index == 0) {
+        timer.start(0ns, [&] { first_step_count = notified_count; });
+      }
+    });
+  }
+  world.run_for(1s);
+  EXPECT_EQ(notified_count, kWaiterCount);
+  EXPECT_GT(first_step_count, 0);
+  EXPECT_LT(first_step_count, kWaiterCount / 4);
+}
+
 TEST_F(BlockStoreTest, SlotIsFreedOnlyAfterApplyRecordIsDurable) {
   commit_operation(make_write({0, 1}, 1));
   commit_operation(make_write({0, 1}, 2));

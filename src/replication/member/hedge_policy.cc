@@ -5,7 +5,8 @@
 namespace steadydisk {
 
 size_t HedgePolicy::compute_max_entry_count(uint64_t reserve_bytes) {
-  constexpr uint64_t kReserveBytesPerEntry = 32 << 10;
+  // As many entries of 8 KiB as the space credit allows.
+  constexpr uint64_t kReserveBytesPerEntry = 80 << 10;
   return std::clamp<uint64_t>(reserve_bytes / kReserveBytesPerEntry, kMinEntryCount,
                               kMaxEntryCount);
 }

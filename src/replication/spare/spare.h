@@ -28,6 +28,7 @@ class Spare {
 
   // `channel` is the connection that carried the message. A message for a voter is dropped.
   template <typename MessageType>
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): some overloads consume it.
   void receive_message(ChannelId channel, MessageType message) {
     if constexpr (requires { handle_message(channel, std::move(message)); }) {
       handle_message(channel, std::move(message));

@@ -336,7 +336,17 @@ void Journal::report_progress(bool is_blocked) {
       is_blocked);
 }
 
+// After a stall of the device, thousands of waiters become durable at once. The fraction keeps the
+// steps ahead of new waiters at any load.
 void Journal::notify_waiters() {
+  constexpr size_t kMinWaitersPerStep = 128;
+  if (notification_timer_.is_pending()) {
+    return;
+  }
+  const size_t step_count = std::min(waiters_.size(), kMinWaitersPerStep + waiters_.size() / 32);
+  if (step_count < waiters_.size() && waiters_[step_count].position <= durable_position_) {
+    notification_timer_.start(0ns, device_.bind_callback([this] { notify_waiters(); }));
+  }
   // A callback may destroy the store, after which the bound function does nothing.
   bool has_progress = true;
   auto notify_first = device_.bind_callback([this, &has_progress] {
@@ -347,7 +357,7 @@ void Journal::notify_waiters() {
       on_durable();
     }
   });
-  for (size_t count = waiters_.size(); count > 0 && std::exchange(has_progress, false); --count) {
+  for (size_t count = step_count; count > 0 && std::exchange(has_progress, false); --count) {
     notify_first();
   }
 }

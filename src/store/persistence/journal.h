@@ -113,6 +113,7 @@ class Journal {
   std::deque<Waiter> waiters_;
   bool is_submission_deferred_ = false;
   bool is_notification_deferred_ = false;
+  Timer notification_timer_{loop_};  // Pending while durable waiters remain.
   Timer lazy_timer_;
 };
 
