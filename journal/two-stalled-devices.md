@@ -50,6 +50,6 @@ In the simulator, with stores of 16 GiB, neither a stall of 2 s nor two devices 
 - With the slow FUSE devices, both nodes' loops stalled for 12 to 20 ms about once a second. In a trace, the thread slept only on FUSE's inode lock,
   inside `io_uring_enter`. A block device has no such lock.
 - The random simulation's stores are too small to borrow. With a base limit of 32 KiB in a private build, 300 seeds passed, and extended the
-  backlog 42,047 times. `ReplicationOptions::backlog_bytes` is there for the simulator, but no scenario draws it yet.
+  backlog 42,047 times. A third of the random scenarios now have that limit.
 - A read scans the member's unapplied entries, which a stall lengthens.
 - A device whose backlog is already above 8 MiB when it stalls borrows nothing, and neither does a second stall within the drain.

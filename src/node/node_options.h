@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ struct NodeOptions {
   Duration scrub_interval = 24h * 7;
   // Memory for applied entries that lagging members have yet to receive.
   size_t log_cache_bytes = size_t{32} << 20;
+  // Only the simulator lowers BacklogLimit's base, which its small workloads would never reach.
+  std::optional<size_t> backlog_bytes;
   // The node adds its own needs to `memory.process_bytes`.
   MemoryOptions memory;
   // Null in a process with several nodes, which then limit only their block maps.

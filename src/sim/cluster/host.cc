@@ -228,6 +228,7 @@ void NodeHost::start_node() {
                                          .format_shard_count = environment.scenario.shard_count,
                                          .scrub_interval = environment.scenario.scrub_interval,
                                          .log_cache_bytes = environment.scenario.log_cache_bytes,
+                                         .backlog_bytes = environment.scenario.backlog_bytes,
                                          .location = get_location(),
                                          .file_identity = 1},
                              make_fatal_error_handler(),

@@ -180,6 +180,9 @@ Scenario draw_scenario(Random& random, const FeatureSet& required_features) {
   scenario.manager_count = draw_between(random, 1, 3);
   scenario.device_size = (scenario.fills_stores ? 8 : draw_one_of(random, {16, 32, 64})) << 20;
   scenario.log_cache_bytes = draw_one_of(random, {16 << 10, 256 << 10, 32 << 20});
+  if (scenario.log_cache_bytes == 16 << 10) {
+    scenario.backlog_bytes = 32 << 10;
+  }
   scenario.max_wake_delay = draw_one_of(random, {0us, 20us, 200us});
   scenario.network.latency = {20us, draw_one_of(random, {50us, 200us, 1000us}),
                               draw_one_of(random, {0.0, 0.0, 0.01}), 20ms};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -87,6 +88,7 @@ struct Scenario {
   uint32_t shard_count = 1;
   size_t node_thread_count = 1;
   size_t log_cache_bytes = 0;
+  std::optional<size_t> backlog_bytes;
   Duration scrub_interval{};
   Duration max_wake_delay{};
   SimulatedNetwork::Options network;
