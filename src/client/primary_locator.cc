@@ -51,10 +51,12 @@ bool PrimaryLocator::should_delay_takeover() {
     return false;
   }
   const NodeHealth health = pool_.poll_health(target_->node_id);
+  // The membership of a group without reads can name a dead voter long after its replacement.
+  const auto is_other_silent = [&](const Member& member) {
+    return member != target_ && pool_.poll_health(member.node_id).is_silent;
+  };
   return health.is_suspect && pool_.get_time() - kMaxTakeoverDelay < health.suspicion_time &&
-         (!health.is_silent || std::ranges::any_of(membership_.voters, [&](const Member& voter) {
-           return voter != target_ && pool_.poll_health(voter.node_id).is_silent;
-         }));
+         (!health.is_silent || std::ranges::any_of(placement_, is_other_silent));
 }
 
 bool PrimaryLocator::has_alternative() {

@@ -116,6 +116,17 @@ TEST_F(FailoverTest, RequestsNoTakeoverWhileTwoVotersPause) {
   EXPECT_EQ(nodes.takeover_count, 0);
 }
 
+TEST_F(FailoverTest, ReplacedVoterDelaysNoTakeover) {
+  nodes.get_process(3).crash();
+  proto::Member& member = *assignments.mutable_volumes(0)->mutable_groups(0)->mutable_members(2);
+  member.set_id(4);
+  member.set_node_id(4);
+  publish_assignments();
+  write_periodically(1s);
+  nodes.get_process(1).set_paused(true);
+  EXPECT_LT(measure_write(), 4ms);
+}
+
 TEST_F(FailoverTest, ReachesItsThirdVoterWhenCutOffFromTwo) {
   write_periodically(1s);
   world.get_network().set_partitioned("gateway", "node1", true);

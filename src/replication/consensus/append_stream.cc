@@ -145,12 +145,16 @@ void AppendStream::reset_after_restart(uint64_t nonce) {
 
 void AppendStream::handle_tick() {
   const Instant now = context_->node.get_time();
-  delay_.record_indexes(match_index_, context_->log.get_commit_index(), now,
-                        get_host_allowance(now));
+  // A primary that is starved itself sends and reads late.
+  const Duration own_stall_duration =
+      context_->node.runtime.loop.get_stall_detector().get_stall_overlap(now - kMaxHostAllowance,
+                                                                         now);
+  const Duration allowance = std::max(get_host_allowance(now), own_stall_duration);
+  delay_.record_indexes(match_index_, context_->log.get_commit_index(), now, allowance);
   if (is_idle_ && !is_paused_) {
     return;
   }
-  is_lagging_ = !is_idle_ && now - progress_time_ > kLagTimeout + get_host_allowance(now);
+  is_lagging_ = !is_idle_ && now - progress_time_ > kLagTimeout + allowance;
   if (now >= probe_time_) {
     is_paused_ = is_paused_ || now - progress_time_ > kPauseTimeout;
     probe_interval_ = std::min(probe_interval_ * 2, kMaxProbeInterval);

@@ -606,8 +606,12 @@ void Primary::update_tick_timer() {
 void Primary::handle_tick() {
   advance_commit_index();
   std::ranges::for_each(streams_, &AppendStream::handle_tick);
+  const Instant now = context_.node.get_time();
+  // The stalls of a starved event loop are no delay of the copy.
   local_delay_.record_indexes(context_.log.get_durable_index(), context_.log.get_commit_index(),
-                              context_.node.get_time());
+                              now,
+                              context_.node.runtime.loop.get_stall_detector().get_stall_overlap(
+                                  now - 2 * CopyDelay::kMaxDelay, now));
   update_tick_timer();
   context_.on_change();
 }
