@@ -213,9 +213,9 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
                           "context.stored.get_oldest_version_index({block, 1}, as_of_index) == 0"),
     ],
     "clone_copies_replaced_versions": [
-        Edit("replication/transfer/version_source.cc",
-             "get_oldest_version_index(version.blocks, snapshot_index) == version.index",
-             "get_oldest_version_index(version.blocks, snapshot_index) >= version.index"),
+        Edit("store/versions/version_map.cc",
+             "extent.resolve_block(run.first, *as_of_index_).index == index",
+             "extent.resolve_block(run.first, *as_of_index_).index >= index"),
     ],
     "standby_reads_without_barrier": [
         Edit("gateway/export/request_queue.cc",
