@@ -382,7 +382,8 @@ Result<> BlockQueue::deliver_results() {
     const auto request = finished_requests_.front();
     const ScatterList& destination = request->chain.writable;
     step_cost_ += kRequestCost + destination.get_range_count();
-    if (!request->output.empty() && request->output.back().empty()) {
+    // An empty buffer of a read stands for a part that its sink has written.
+    if (request->sink && !request->output.empty() && request->output.back().empty()) {
       request->output_offset +=
           request->sink->get_written_size(request->output_offset - request->preceding_bytes);
       request->output.pop_back();

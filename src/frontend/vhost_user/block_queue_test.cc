@@ -176,6 +176,7 @@ TEST_F(BlockQueueTest, DiscardAndWriteZeroesZeroExactlyTheirRange) {
 
 TEST_F(BlockQueueTest, AnswersRequestsThatNeedNoIo) {
   EXPECT_EQ(execute_request({.type = VIRTIO_BLK_T_FLUSH}).status, VIRTIO_BLK_S_OK);
+  EXPECT_EQ(execute_request({.type = VIRTIO_BLK_T_GET_ID}), (Completion{0, VIRTIO_BLK_S_OK, 1}));
   EXPECT_EQ(execute_request({.type = VIRTIO_BLK_T_GET_ID, .data = {0, 20}}).written_bytes, 21U);
   EXPECT_STREQ(reinterpret_cast<char*>(get_pointer(0)), "disk");
   EXPECT_EQ(execute_request({.type = 99}).status, VIRTIO_BLK_S_UNSUPP);
