@@ -48,6 +48,9 @@ The margin was never the problem: a node was the primary for only 10 ms at a tim
 Quick repairs also hid a node that alone loses 2% of its packets. It was never slow, and the reads' p99 was 1.8 times
 idle. A probe that needed further pings now counts as 10 ms.
 
+The first test of a starved copy passed without the longer timeout, because a gap also needs entries that were never sent.
+With a write every 200 ms, it counts six gaps without the rule, and none with it.
+
 ## Real processes
 
 All runs refused `TCP_RTO_MIN_US`, as Linux 6.1 does. Each is one run on 32 cores at full scale, which also had the longer
@@ -63,7 +66,7 @@ takes 2.5 to 3.3 ms, and the p99 8 to 12 ms. The most frequent cause in `rough` 
 the load's timeout to 10 to 16 ms by calculation, so a pause's takeover and a swap come too late. In `--loss 1%`, the
 most frequent cause is `lost_connection`, which is such a swap. The longest write, 0.95 s, met a pause during the stall of two devices.
 
-These are from a development build on ten cores of a busy machine, one run each:
+These are from a development build on ten cores of a busy machine:
 
 | Case | Result |
 | --- | --- |
@@ -71,6 +74,7 @@ These are from a development build on ten cores of a busy machine, one run each:
 | 1% loss on 500 thin connections | 466 per million, and 28,936 in a phase with stalled gateways. The controls had 0 and 27,787. |
 | `rough --loss 1%` at scale 0.1 with BBR, and 0.06 with Reno | 2,691 and 359 late writes per million |
 | `failover` at scale 0.25, the median trial | Kill 8.4 ms, pause 4.5, hung device 4.2, after pauses 5.3 |
+| `overload` at scale 0.05, two alternating pairs, with other changes since 0.4.0 | 52,300 and 54,600 IOPS, against 53,000 and 58,200 |
 | Black holes for 10% of thin connections | The longest write took 394 ms. The controls had up to 155,000 late writes per million, so this resolves little. |
 
 ## The jittery fleet
@@ -95,6 +99,6 @@ really takes up to 500 ms for each iteration. The remaining gaps are mostly repl
 ## Not tried
 
 - Derive the standby's interval from round trips alone, and cap the probe delay at 1.5 times the median commit. Only the
-  takeover would then follow the load. This needs a run of `overload`, which none of these changes has had.
+  takeover would then follow the load. This needs `overload` at full scale, which these changes have not had.
 - A ratio of 2 instead of 8 for the load's timeout. Its one run lost 2.4 cores to the hypervisor, and says nothing.
 - A fleet in which messages cost CPU time, so that queues move from host to host.

@@ -44,11 +44,11 @@ class StarvedVoterTest : public ClusterFixture {
 };
 
 TEST_F(StarvedVoterTest, CopyOnAStarvedHostGetsNoGap) {
-  list_voters()[1]->get_process().set_max_wake_delay(500ms);
+  list_voters()[1]->get_process().set_max_wake_delay(600ms);
   const uint64_t install_count = count_installs();
-  for (int count = 0; count < 40; ++count) {
+  for (int count = 0; count < 400; ++count) {
     write_chunks(1);
-    world.run_for(1500ms);
+    world.run_for(200ms);
   }
   EXPECT_EQ(count_installs(), install_count);
 }
