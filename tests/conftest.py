@@ -20,6 +20,14 @@ def pytest_configure(config: pytest.Config) -> None:
     config.pluginmanager.register(LongestFirstOrder(config))
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
+    """Gives the users of a module's cluster to one worker, since each worker would start one."""
+    for item in items:
+        if {"shared_cluster", "source_cluster"} & set(item.fixturenames):
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport():
     """CI has everything that a test needs, so a skipped test fails there."""
