@@ -14,7 +14,6 @@ namespace steadydisk {
 class MemberReader final : Exchange::Observer {
  public:
   MemberReader(UringEventLoop& loop, NodePool& pool) : loop_(loop), exchange_(pool, *this) {}
-  virtual ~MemberReader() = default;
 
   // Returns one reply for each range, or none for a range whose data is corrupt, or that the member
   // lacks of the snapshot `snapshot_epoch`. Fails if the member does not answer them all.

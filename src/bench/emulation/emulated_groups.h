@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/time.h"
 #include "group/membership.h"
 
 namespace steadydisk::bench {
