@@ -16,6 +16,8 @@ struct GatewayDaemon {
   std::filesystem::path nbd_socket;
   std::string nbd_tcp_address;
   std::filesystem::path vhost_user_directory;
+  // 5 gives one disk 1.7 times the reads, but 9 made the p99 of bursts four times as long. Raise it
+  // for peak throughput on a host with free cores. See journal/gateway-loops.md.
   uint64_t thread_count = 1;
   uint64_t network_thread_count = get_default_network_thread_count();
   bool alternates_loops = false;
