@@ -168,7 +168,7 @@ class LayoutExtender final : LayoutOperation {
                  Callback<Result<DeviceLayout>, size_t> on_done)
       : LayoutOperation(runtime, device, scheduler,
                         [this, on_done = std::move(on_done)](Result<DeviceLayout> layout) mutable {
-                          on_done(std::move(layout), size_t{shards_.listed_count});
+                          on_done(std::move(layout), shards_.listed_count);
                         }),
         shard_count_(shard_count) {
     // A killed process leaves writes that are readable but not yet durable.
@@ -264,6 +264,7 @@ Result<std::vector<DeviceSpan>> plan_shards(DeviceSpan space, uint32_t shard_cou
                       space.size, shard_count, kMinStoreBytes >> 20);
   }
   std::vector<DeviceSpan> ranges;
+  ranges.reserve(shard_count);
   for (uint32_t index = 0; index < shard_count; ++index) {
     ranges.push_back({space.offset + index * stride, stride});
   }

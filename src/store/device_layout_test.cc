@@ -125,6 +125,7 @@ TEST(ShardPlanTest, TableReproducesThePlannedRanges) {
     for (uint32_t count = 1; count <= kMaxShardCount; ++count) {
       const std::vector<DeviceSpan> ranges = plan_shards({0, size}, count).value();
       std::vector<ShardTableEntry> table;
+      table.reserve(ranges.size());
       for (const DeviceSpan range : ranges) {
         table.push_back({static_cast<uint32_t>(range.size / kBlockSize)});
       }

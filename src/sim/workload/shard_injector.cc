@@ -70,7 +70,7 @@ void ShardInjector::extend_device(NodeHost& node) {
   });
 }
 
-void ShardInjector::await_partial_save(NodeHost& node, std::vector<uint64_t> former_counts,
+void ShardInjector::await_partial_save(NodeHost& node, const std::vector<uint64_t>& former_counts,
                                        int remaining_count) {
   std::vector<uint64_t> counts;
   for (const BlockStore* store : node.list_stores()) {

@@ -18,7 +18,8 @@ class ShardInjector {
   void restart_node(NodeHost& node);
   void extend_device(NodeHost& node);
   // Crashes `node` while its shards save their new start counts.
-  void await_partial_save(NodeHost& node, std::vector<uint64_t> former_counts, int remaining_count);
+  void await_partial_save(NodeHost& node, const std::vector<uint64_t>& former_counts,
+                          int remaining_count);
   // Returns false if the node must not crash now.
   bool crash_node(NodeHost& node);
   void schedule_event(Duration delay, Callback<> callback);
