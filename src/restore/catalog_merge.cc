@@ -158,8 +158,9 @@ class CatalogMerge {
         }
       }
     }
-    for (auto& [id, evidence] : evidence_) {
-      select_groups(catalog_, volumes_.at(id), evidence);
+    for (const auto& [id, records] : volumes_) {
+      VolumeEvidence& evidence = evidence_[id];
+      select_groups(catalog_, records, evidence);
       highest_id_ = std::max(highest_id_, evidence.description.label_stamp_id());
       for (const proto::SnapshotExport& snapshot : evidence.description.snapshots()) {
         highest_id_ = std::max(highest_id_, snapshot.id());
@@ -346,6 +347,9 @@ class CatalogMerge {
         volume.set_name(owner->second->name());
       } else if (volume.name().empty() && !assignments.empty()) {
         volume.set_name(assignments.begin()->second->name());
+      } else if (volume.name().empty() &&
+                 was_object_deleted(*catalog_.cluster, volume.id(), volume.id())) {
+        continue;  // Only groups that a merge has kept remain of it, and they may be outdated.
       } else if (volume.name().empty() && catalog_.cluster->is_from_backup()) {
         volume.set_name(evidence_[volume.id()].description.name());
       } else if (volume.name().empty()) {

@@ -120,6 +120,36 @@ TEST_F(CatalogMergeTest, LateVolumeGetsItsDescribedName) {
   EXPECT_EQ(merge_volumes().at(1).labels_size(), 1);
 }
 
+// A merge has kept an outdated group, which the deletion does not cover.
+TEST_F(CatalogMergeTest, KeptGroupOfADeletedVolumeDoesNotRegainItsName) {
+  add_described_answer(200, "name: 'w' labels { key: 'k' value: 'outdated' }");
+  get_catalog().cluster->add_deleted_ids(200);
+  for (const bool is_from_backup : {false, true}) {
+    get_catalog().cluster->set_is_from_backup(is_from_backup);
+    EXPECT_EQ(merge_volumes().at(1).name(), "recovered-200");
+  }
+}
+
+TEST_F(CatalogMergeTest, CompetingGroupOutlastsMergesThatItsNodeMisses) {
+  const auto list_competing_ids = [&] {
+    apply_merge();
+    const auto& ids = get_catalog().volumes.at(0).incomplete_merge().competing_node_ids();
+    return std::set<uint32_t>(ids.begin(), ids.end());
+  };
+  add_quorum_answer("generation: 2 volume_size_bytes: 4096");
+  add_answer(4,
+             "replicas { group_id: 200 member_id: 201 generation: 1 volume_size_bytes: 4096 "
+             "voters { id: 201 node_id: 4 } label { volume_id: 10 } }");
+  ASSERT_EQ(list_competing_ids(), std::set<uint32_t>{4});
+  get_inventory().nodes.clear();
+  add_answer(5);
+  EXPECT_EQ(list_competing_ids(), std::set<uint32_t>{4});
+  add_quorum_answer("generation: 2 volume_size_bytes: 4096");
+  EXPECT_EQ(list_competing_ids(), std::set<uint32_t>{4});
+  add_answer(4);
+  EXPECT_EQ(list_competing_ids(), std::set<uint32_t>{});
+}
+
 TEST_F(CatalogMergeTest, DescribedLabelsReplaceOnlyThoseOfABackup) {
   get_catalog().volumes.front().mutable_label_stamp()->set_id(50);
   add_described_answer(10, "labels { key: 'k' value: 'lost' } label_stamp_id: 9000000000000000");

@@ -143,10 +143,31 @@ class GroupSelection {
   const proto::GroupPlacement* first_placement_ = nullptr;
 };
 
+// A group that competed at the last merge still does while its nodes are silent. If one of its
+// members has answered, GroupSelection has decided again for all of them.
+void add_silent_competing_nodes(const CatalogContents& catalog, const VolumeRecords& records,
+                                VolumeEvidence& evidence) {
+  const auto& previous_ids = records.volume.incomplete_merge().competing_node_ids();
+  for (const uint32_t node_id : previous_ids) {
+    const auto shows_other_group = [&](const proto::ReplicaInventory* replica) {
+      return has_served(*replica) &&
+             std::ranges::count(replica->voters(), node_id, &proto::Member::node_id) > 0 &&
+             std::ranges::count(records.groups, replica->group_id(), &proto::GroupRecord::id) == 0;
+    };
+    // The id of a disk that was replaced before the backup has no store, and stays silent for good.
+    if (std::ranges::count(catalog.cluster->silent_node_ids(), node_id) > 0 &&
+        catalog.nodes[node_id - 1].store_id() != 0 &&
+        std::ranges::none_of(evidence.replicas, shows_other_group)) {
+      evidence.competing_node_ids.insert(node_id);
+    }
+  }
+}
+
 }  // namespace
 
 void select_groups(const CatalogContents& catalog, const VolumeRecords& records,
                    VolumeEvidence& evidence) {
+  add_silent_competing_nodes(catalog, records, evidence);
   std::map<uint32_t, GroupSelection> selections;  // By group index.
   const auto add_selection = [&](uint32_t index) -> GroupSelection& {
     return selections.try_emplace(index, catalog, records, index).first->second;

@@ -159,5 +159,35 @@ TEST_F(RestoreStaleGroupTest, RestoreOfTheStaleGroupServesNoOldData) {
   EXPECT_TRUE(verify_export("w", 3));
 }
 
+TEST_F(RestoreStaleGroupTest, MergeWhileTheCurrentGroupIsDownServesNoOldData) {
+  detach_volume("w");
+  const std::vector<NodeHost*> current_nodes = list_group_nodes(get_volume("w").groups(0), 3);
+  set_backup(stale_backup_);
+  mark_backup();
+  start_restore();
+  wait_for_merge();
+  const std::vector<NodeHost*> stale_nodes = list_group_nodes(get_volume("w").groups(0), 3);
+  std::vector<NodeHost*> other_nodes = list_nodes();
+  std::erase_if(other_nodes, [&](NodeHost* node) {
+    return std::ranges::count(current_nodes, node) + std::ranges::count(stale_nodes, node) > 0;
+  });
+
+  crash_nodes(current_nodes);
+  replace_disk(*other_nodes.front());  // That starts a merge.
+  world.run_for(30s);
+  wait_for_merge();
+  ASSERT_FALSE(attach_volume("w"));
+  EXPECT_THAT(get_status().causes(), testing::Contains(testing::HasSubstr("hold other data")));
+  expect_stable_leader();
+
+  for (const NodeHost* node : current_nodes) {
+    ASSERT_TRUE(
+        run_request("change_nodes {{ names: '{}' action: REMOVE force: true }}", node->get_name()));
+    wait_for_merge();
+  }
+  ASSERT_TRUE(attach_volume("w"));
+  EXPECT_TRUE(verify_export("w", 2));
+}
+
 }  // namespace
 }  // namespace steadydisk::sim
