@@ -39,8 +39,12 @@ void reserve_volume_name(ClusterState& state, const VolumeState& volume) {
              return may_member_exist(state, voter) && !state.get_node(voter.node_id()).is_working();
            });
   };
+  // Until the first group has recorded a resize, an older catalog needs none of the added groups.
+  const bool may_lack_size =
+      volume.record.target_size_bytes() != 0 || volume.record.is_snapshot_update_pending();
   const proto::GroupRecord& group =
-      std::ranges::min_element(volume.groups, {}, count_unreachable_voters)->record;
+      may_lack_size ? volume.groups.front().record
+                    : std::ranges::min_element(volume.groups, {}, count_unreachable_voters)->record;
   proto::ReservedName& record = state.get_reserved_names()[volume.record.name()];
   if (find_remaining_quorum(state, record) == nullptr) {
     record.clear_voter_sets();

@@ -200,6 +200,28 @@ TEST_F(AbandonedOwnGroupTest, ReservedNameOutlastsAFailoverAndEndsWithRemovals) 
   EXPECT_TRUE(list_records<proto::ReservedName>("reserved_name").empty());
 }
 
+// A catalog from before the resize does not need the added group.
+TEST_F(AbandonedOwnGroupTest, DeletionOfAnAddedGroupReleasesNoName) {
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("w", 4 << 20, 1));
+  detach_volume("w");
+  world.run_for(5s);
+  take_backup();
+  original_nodes = list_group_nodes(get_volume("w").groups(0), 3);
+  for (const NodeHost* node : original_nodes) {
+    set_partitioned(node, true);
+  }
+  world.run_for(10s);
+  (void)execute_request("resize_volume { name: 'w' size_bytes: 8388608 }");
+  ASSERT_EQ(get_volume("w").groups_size(), 2);
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'w' force: true }"));
+  const Result<proto::AdminReply> reply =
+      execute_request("create_volumes { names: 'w' size_bytes: 4194304 }");
+  restore_without_other_nodes();
+  ASSERT_TRUE(attach_to_other_gateway());
+  ASSERT_FALSE(reply);
+  EXPECT_THAT(reply.error().message, HasSubstr("belongs to a deleted volume"));
+}
+
 TEST_F(AbandonedOwnGroupTest, OneSilentVoterDelaysNoCreation) {
   for (NodeHost* node : list_nodes()) {
     set_partitioned(node, true);
