@@ -7,6 +7,7 @@
 #include "base/export_name.h"
 #include "base/rare_path.h"
 #include "control/alarms.h"
+#include "control/ledger_migration.h"
 #include "control/volume_availability.h"
 #include "group/layout.h"
 
@@ -14,6 +15,24 @@ namespace steadydisk {
 namespace {
 
 using State = Attachment::State;
+
+// A restored catalog may lack the ledger, which its leader's first marks replace here. Only the
+// present exports matter, since the rise to kExportTokenVersion has marked every other name.
+void mark_exports_in_ledger(const PlainNameTable& plain_names, uint64_t cluster_id,
+                            proto::GatewayInventory& inventory) {
+  proto::ExportClients ledger;
+  for (const proto::VolumeAssignment& volume : inventory.volumes()) {
+    for (const NamedExport& target : list_assigned_exports(cluster_id, volume)) {
+      if (!plain_names.check_plain_name(target) &&
+          is_plain_name_allowed(inventory.export_marks(), target)) {
+        proto::ExportClient& client = *ledger.add_clients();
+        client.set_export_name(target.name);
+        client.set_has_export_ended(true);
+      }
+    }
+  }
+  add_ledger_marks(ledger.clients(), *inventory.mutable_export_marks());
+}
 
 bool holds_assigned_grant(const Attachment& attachment) {
   const State state = attachment.get_state();
@@ -271,6 +290,9 @@ proto::GatewayInventory ExportTable::collect_inventory(bool with_groups) const {
             get_layout(volume).get_group_count(volume.size_bytes()), *volume.mutable_groups());
       }
     }
+  }
+  if (with_groups && inventory.has_export_marks()) {
+    mark_exports_in_ledger(plain_names_, context_.pool.get_cluster_id(), inventory);
   }
   return inventory;
 }

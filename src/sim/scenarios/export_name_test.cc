@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "gateway/export/gateway_state.pb.h"
 #include "sim/scenarios/client_admission.h"
 #include "sim/scenarios/restore_fixture.h"
 
@@ -297,6 +298,26 @@ TEST_F(ExportNameTest, RestoreTakesTheMarksFromARunningGateway) {
   run_request("attach_volumes { names: ['v', 'w'] gateway: 'gateway0' }");
   EXPECT_FALSE(can_connect("v"));
   EXPECT_TRUE(can_connect("w"));
+}
+
+TEST_F(ExportNameTest, RestoreKeepsALedgerRecordThatOnlyTheGatewayHas) {
+  take_backup();
+  mark_backup();
+  kill_gateway();
+  proto::GatewayState state;
+  ASSERT_TRUE(state.ParseFromString(get_gateway(0).get_state_file().get_contents()));
+  proto::ExportClient& client = *state.mutable_clients()->add_clients();
+  client.set_export_name("v");
+  client.set_has_export_ended(true);
+  get_gateway(0).get_state_file().set_contents(state.SerializeAsString());
+  start_restore();
+  get_gateway(0).start();
+  wait_for_merge();
+  world.run_for(5s);
+  EXPECT_FALSE(can_connect("v"));
+  EXPECT_TRUE(can_connect(get_volume_info().nbd_export()));
+  run_request(kForgetRequest);
+  EXPECT_TRUE(can_connect("v"));
 }
 
 TEST_F(ExportNameTest, RestoreMarksAllNewNamesOfARestartedGateway) {
