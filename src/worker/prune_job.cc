@@ -265,7 +265,8 @@ void report_summary(Attempt& attempt, const proto::JobVolume& volume, uint64_t f
       pruned.add_remaining_failed_job_numbers(number);
     }
   }
-  if (summary.deferred_object_count > 0 && first_verifiable_job != 0) {
+  if (summary.deferred_object_count > 0 && first_verifiable_job != 0 &&
+      first_verifiable_job >= state.first_tracked_job_number()) {
     attempt.add_warning(fmt::format(
         "{} unused objects remain, because an unlisted backup of release 0.3.0 may need them; {}",
         summary.deferred_object_count, kTrustListingsRemedy));

@@ -1,6 +1,8 @@
 """Clusters stored by earlier releases open whole. Never regenerate a released archive."""
 
 import json
+import os
+import signal
 import subprocess
 import tarfile
 import tomllib
@@ -110,6 +112,26 @@ def test_stored_cluster_opens_whole(archive_name, stored_cluster, tmp_path):
     for snapshot in ("monday", "tuesday"):
         cluster.assert_contents(f"imported@{snapshot}", images[f"data@{snapshot}"])
     assert_new_node_gets_spares(cluster, tmp_path / "node-3")
+
+
+@select_archives("version-2.1.tar.xz")
+@pytest.mark.parametrize("roles", [("manager",), ("node",), ("etcd", "manager", "node", "gateway")],
+                         ids="-".join)
+def test_rise_to_the_serving_version_survives_crashes(stored_cluster, tmp_path, roles):
+    cluster = stored_cluster
+    cluster.resume_cluster()
+    wait_until(lambda: not cluster.get_status()["upgrade"]["blockers"], "the rise can start")
+    names, pids = list_daemons(cluster, *roles), cluster.get_pids()
+    # That node keeps version 2 in its store, while the others rise.
+    os.kill(pids["node-0"], signal.SIGSTOP)
+    cluster.run_command("upgrade", "finalize", "--forget-clients")
+    cluster.kill_processes(*{"node-0", *names})
+    cluster.resume_cluster()
+    cluster.wait_until_healthy()
+
+    assert cluster.get_status()["upgrade"]["cluster_version"] == MIN_SERVING_VERSION
+    cluster.run_command("volume", "attach", "clone", "--gateway", "gateway-0")
+    verify_copies(cluster, load_images(tmp_path / "expected"))
 
 
 @select_archives("version-2.1.tar.xz", "version-4.tar.xz")
