@@ -1,6 +1,7 @@
 #include "restore/group_selection.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -72,8 +73,8 @@ class GroupSelection {
     if (recorded.has_served_member) {
       return recorded;
     }
-    for (auto entry = candidates_.rbegin(); entry != candidates_.rend(); ++entry) {
-      if (const Candidate& other = entry->second; may_have_data(other)) {
+    for (const auto& [id, other] : std::views::reverse(candidates_)) {
+      if (may_have_data(other)) {
         return is_superseded(recorded, other) ? other : recorded;
       }
     }
