@@ -31,7 +31,7 @@ Result<uint64_t> find_first_indexed_job(const Attempt& attempt, const std::strin
 }
 
 Result<uint64_t> update_index_boundary(const Attempt& attempt, const repository::JobId& job) {
-  const Result<uint64_t> indexed_number = find_first_indexed_job(attempt, job.lineage);
+  Result<uint64_t> indexed_number = find_first_indexed_job(attempt, job.lineage);
   if (!indexed_number || *indexed_number == 0) {
     return indexed_number;
   }
