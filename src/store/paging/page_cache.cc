@@ -39,13 +39,18 @@ PageHandle PageCache::get_handle(const MapPage& page) {
 void PageCache::load_page(const PageHandle& page, IoClass io_class,
                           Callback<const Result<>&> on_done) {
   STEADYDISK_CHECK(!page->versions_);
-  page->waiters_.push_back(std::move(on_done));
-  if (page->waiters_.size() == 1) {
-    ++load_count_;
-    area_.read_page(page->descriptor_, io_class, [this, page](Result<ExtentVersions> versions) {
-      finish_load(page, std::move(versions));
-    });
+  if (const auto waiters = page->waiters_.lock()) {
+    waiters->push_back(std::move(on_done));
+    return;
   }
+  const auto waiters = std::make_shared<CachedPage::Waiters>();
+  waiters->push_back(std::move(on_done));
+  page->waiters_ = waiters;
+  ++load_count_;
+  area_.read_page(page->descriptor_, io_class,
+                  [this, page, waiters](Result<ExtentVersions> versions) {
+                    finish_load(page, std::move(versions));
+                  });
 }
 
 void PageCache::finish_load(const PageHandle& page, Result<ExtentVersions> versions) {
@@ -64,7 +69,8 @@ void PageCache::finish_load(const PageHandle& page, Result<ExtentVersions> versi
     evict_pages();
   }
   // A waiter may destroy the store, and with it this object.
-  for (Callback<const Result<>&>& waiter : std::exchange(page->waiters_, {})) {
+  const auto waiters = std::exchange(page->waiters_, {}).lock();
+  for (Callback<const Result<>&>& waiter : std::exchange(*waiters, {})) {
     waiter(result);
   }
 }

@@ -26,6 +26,7 @@ class CachedPage {
  private:
   friend class PageCache;
   using List = std::list<std::shared_ptr<CachedPage>>;
+  using Waiters = std::vector<Callback<const Result<>&>>;
 
   std::unique_ptr<const ExtentVersions> versions_;
   std::optional<AddressTable> addresses_;
@@ -35,7 +36,8 @@ class CachedPage {
   const PageDescriptor descriptor_;
   const MapPage* owner_;  // Null once the page has been replaced.
   List::iterator list_entry_;
-  std::vector<Callback<const Result<>&>> waiters_;  // Not empty while it is being read.
+  // The read in progress owns them, because they can hold this page.
+  std::weak_ptr<Waiters> waiters_;
 };
 
 using PageHandle = std::shared_ptr<CachedPage>;

@@ -189,6 +189,7 @@ void CheckpointReplay::split_frames() {
 
 void CheckpointReplay::apply_changes() {
   const auto apply_shard = [this](size_t shard_index) {
+    const PoolThreadCache pool_cache;
     return std::ranges::all_of(sections_, [&](const Section& section) {
       return std::ranges::all_of(section.changes[shard_index], [&](Bytes change) {
         return shards_[shard_index].replay_changes(change, on_release_);

@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 #include <new>
+#include <span>
 #include <utility>
 
 namespace steadydisk {
@@ -17,7 +18,7 @@ constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kSlabBytes = 4 * kHugePageBytes;
 // A small store keeps small pages, so that it uses only the memory that it touches.
 constexpr size_t kSmallPageSlabCount = 3;
-constexpr int kMaxSpinCount = 100;
+constexpr size_t kObjectsPerRefill = 32;
 constexpr size_t kMinObjectBytes = round_to_size_class(1);
 
 struct SpanHeader {
@@ -52,8 +53,46 @@ struct alignas(kSlabBytes) Slab {
 
 class MemoryPool {
  public:
+  void allocate_objects(size_t object_bytes, std::span<void*> objects) {
+    const std::lock_guard lock(mutex_);
+    for (void*& object : objects) {
+      object = allocate_object(object_bytes);
+    }
+  }
+
+  void free_objects(size_t object_bytes, std::span<void* const> objects) {
+    const std::lock_guard lock(mutex_);
+    for (void* object : objects) {
+      free_object(object, object_bytes);
+    }
+  }
+
+  bool should_move_object(void* object, size_t object_bytes) {
+    const std::lock_guard lock(mutex_);
+    const SpanHeader& span = Slab::find_header(object);
+    return span.used_bytes < kPoolSpanBytes &&
+           &span != partial_spans_[object_bytes / kMinObjectBytes];
+  }
+
+  size_t get_peak_bytes() {
+    const std::lock_guard lock(mutex_);
+    return span_count_ * kPoolSpanBytes;
+  }
+
+  PoolUsage get_usage() {
+    const std::lock_guard lock(mutex_);
+    const size_t fragmented_bytes = used_span_count_ * kPoolSpanBytes - object_bytes_;
+    size_t compactable_bytes = fragmented_bytes;
+    for (const SpanHeader* span : partial_spans_) {
+      compactable_bytes -= span != nullptr ? kPoolSpanBytes - span->used_bytes : 0;
+    }
+    return {.fragmented_bytes = fragmented_bytes,
+            .empty_span_bytes = (span_count_ - used_span_count_) * kPoolSpanBytes,
+            .compactable_bytes = compactable_bytes};
+  }
+
+ private:
   void* allocate_object(size_t object_bytes) {
-    const std::unique_lock lock = lock_pool();
     SpanHeader*& list = partial_spans_[object_bytes / kMinObjectBytes];
     if (list == nullptr) {
       link_span(list, take_empty_span());
@@ -76,7 +115,6 @@ class MemoryPool {
   }
 
   void free_object(void* object, size_t object_bytes) {
-    const std::unique_lock lock = lock_pool();
     SpanHeader*& list = partial_spans_[object_bytes / kMinObjectBytes];
     SpanHeader& span = Slab::find_header(object);
     *static_cast<void**>(object) = std::exchange(span.first_free_object, object);
@@ -91,41 +129,6 @@ class MemoryPool {
       link_span(empty_spans_, span);
       --used_span_count_;
     }
-  }
-
-  bool should_move_object(void* object, size_t object_bytes) {
-    const std::unique_lock lock = lock_pool();
-    const SpanHeader& span = Slab::find_header(object);
-    return span.used_bytes < kPoolSpanBytes &&
-           &span != partial_spans_[object_bytes / kMinObjectBytes];
-  }
-
-  size_t get_peak_bytes() {
-    const std::unique_lock lock = lock_pool();
-    return span_count_ * kPoolSpanBytes;
-  }
-
-  PoolUsage get_usage() {
-    const std::unique_lock lock = lock_pool();
-    const size_t fragmented_bytes = used_span_count_ * kPoolSpanBytes - object_bytes_;
-    size_t compactable_bytes = fragmented_bytes;
-    for (const SpanHeader* span : partial_spans_) {
-      compactable_bytes -= span != nullptr ? kPoolSpanBytes - span->used_bytes : 0;
-    }
-    return {.fragmented_bytes = fragmented_bytes,
-            .empty_span_bytes = (span_count_ - used_span_count_) * kPoolSpanBytes,
-            .compactable_bytes = compactable_bytes};
-  }
-
- private:
-  // The lock is held for less time than a sleep takes.
-  std::unique_lock<std::mutex> lock_pool() {
-    for (int count = 0; count < kMaxSpinCount; ++count) {
-      if (std::unique_lock lock(mutex_, std::try_to_lock); lock) {
-        return lock;
-      }
-    }
-    return std::unique_lock(mutex_);
   }
 
   static void link_span(SpanHeader*& list, SpanHeader& span) {
@@ -174,18 +177,55 @@ MemoryPool& get_pool() {
   return pool;
 }
 
+thread_local PoolThreadCache* thread_cache = nullptr;
+
 }  // namespace
+
+PoolThreadCache::PoolThreadCache() : outer_cache_(std::exchange(thread_cache, this)) {}
+
+PoolThreadCache::~PoolThreadCache() {
+  thread_cache = outer_cache_;
+  for (size_t index = 0; index < objects_.size(); ++index) {
+    if (!objects_[index].empty()) {
+      get_pool().free_objects(index * kMinObjectBytes, objects_[index]);
+    }
+  }
+}
+
+std::vector<void*>* PoolThreadCache::find_objects(size_t object_bytes) {
+  return thread_cache != nullptr && object_bytes <= kMaxObjectBytes
+             ? &thread_cache->objects_[object_bytes / kMinObjectBytes]
+             : nullptr;
+}
 
 void* allocate_pooled_bytes(size_t size_bytes) {
   const size_t object_bytes = round_to_size_class(size_bytes);
-  return object_bytes > kPoolSpanBytes ? operator new(object_bytes)
-                                       : get_pool().allocate_object(object_bytes);
+  if (object_bytes > kPoolSpanBytes) {
+    return operator new(object_bytes);
+  }
+  void* object = nullptr;
+  if (std::vector<void*>* objects = PoolThreadCache::find_objects(object_bytes)) {
+    if (objects->empty()) {
+      objects->resize(kObjectsPerRefill);
+      get_pool().allocate_objects(object_bytes, *objects);
+    }
+    object = objects->back();
+    objects->pop_back();
+  } else {
+    get_pool().allocate_objects(object_bytes, {&object, 1});
+  }
+  return object;
 }
 
 void free_pooled_bytes(void* object, size_t size_bytes) {
   const size_t object_bytes = round_to_size_class(size_bytes);
-  object_bytes > kPoolSpanBytes ? operator delete(object)
-                                : get_pool().free_object(object, object_bytes);
+  if (object_bytes > kPoolSpanBytes) {
+    operator delete(object);
+  } else if (std::vector<void*>* objects = PoolThreadCache::find_objects(object_bytes)) {
+    objects->push_back(object);
+  } else {
+    get_pool().free_objects(object_bytes, {&object, 1});
+  }
 }
 
 bool should_move_pooled_object(void* object, size_t size_bytes) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -39,6 +40,25 @@ void free_pooled_bytes(void* object, size_t size_bytes);
 bool should_move_pooled_object(void* object, size_t size_bytes);
 // The largest size that the spans in use have had in this process.
 size_t get_peak_pooled_bytes();
+
+// While it exists, its thread takes small objects from the pool in batches, and keeps those that it
+// frees. The threads of a replay otherwise mostly wait for the pool's lock.
+class PoolThreadCache {
+ public:
+  PoolThreadCache();
+  PoolThreadCache(const PoolThreadCache&) = delete;
+  PoolThreadCache& operator=(const PoolThreadCache&) = delete;
+  ~PoolThreadCache();
+
+  // The unused objects of a size class. Null if this thread does not cache it.
+  static std::vector<void*>* find_objects(size_t object_bytes);
+
+ private:
+  static constexpr size_t kMaxObjectBytes = 1024;
+
+  PoolThreadCache* outer_cache_;
+  std::array<std::vector<void*>, kMaxObjectBytes / round_to_size_class(1) + 1> objects_;
+};
 
 // The resident memory of the pool that holds no object.
 struct PoolUsage {

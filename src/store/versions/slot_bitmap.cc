@@ -11,10 +11,13 @@ constexpr size_t kMaxPrefetchCount = 64;
 
 uint64_t get_mask(Slot slot) { return uint64_t{1} << slot % 64; }
 
+// On the baseline instruction set, std::popcount() is a library call for each word.
 uint64_t count_bits(std::span<const uint64_t> words) {
   uint64_t count = 0;
-  for (const uint64_t word : words) {
-    count += std::popcount(word);
+  for (uint64_t word : words) {
+    word -= word >> 1 & 0x5555555555555555;
+    word = (word & 0x3333333333333333) + (word >> 2 & 0x3333333333333333);
+    count += ((word + (word >> 4)) & 0x0f0f0f0f0f0f0f0f) * 0x0101010101010101 >> 56;
   }
   return count;
 }
