@@ -18,7 +18,8 @@ Node::Node(Runtime runtime, Device& device, BackgroundScheduler& scheduler, Node
       main_shard_thread_{main_thread_, device, scheduler},
       options_(std::move(options)),
       on_fatal_error_(std::move(on_fatal_error)),
-      start_threads_(std::move(start_threads)) {
+      start_threads_(std::move(start_threads)),
+      shards_(runtime_.loop) {
   LayoutOptions layout_options;
   if (options_.format_if_blank) {
     layout_options.format_shard_count = options_.format_shard_count;

@@ -56,7 +56,7 @@ class Node {
   DeviceLayout layout_;
   std::unique_ptr<VersionGate> version_gate_;
   std::unique_ptr<LinkMultiplexer> link_;
-  PerThread<Shard> shards_{runtime_.loop};
+  PerThread<Shard> shards_;
   std::vector<Shard*> inspected_shards_;
   std::shared_ptr<void> version_subscription_;
   bool has_store_failed_ = false;
