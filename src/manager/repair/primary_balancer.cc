@@ -156,8 +156,9 @@ void PrimaryBalancer::record_preference(GroupId group_id, MemberId member_id) {
   }
   proto::GroupRecord record = group->record;
   auto& voters = *record.mutable_voters();
+  // After a takeover, the primary often moves back to the voter that is already the first.
   if (const auto voter = std::ranges::find(voters, member_id, &proto::MemberRecord::id);
-      voter != voters.end()) {
+      voter != voters.end() && voter != voters.begin()) {
     voters.SwapElements(0, static_cast<int>(voter - voters.begin()));
     context_.state.update_group(*group, std::move(record));
   }
