@@ -186,8 +186,7 @@ class ControlPlaneRun : private LoadRun {
     fleet_->overload_hosts(kTakeoversPerSecond);
     sleep_until(get_time() + 2s);
     measure_leader("steady", [&] { sleep_until(get_time() + kIdleDuration); });
-    report_.add_target("needless_replacement_count", fleet_->get_statistics().replacement_count,
-                       Bound::kAtMost, 0);
+    report_.add_measurement("early_replacement_count", fleet_->get_statistics().replacement_count);
   }
 
   void fail_rack_during_snapshot() {

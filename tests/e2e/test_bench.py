@@ -157,6 +157,17 @@ def test_control_plane_reinstates_the_copies_of_a_restarted_rack(directory: Path
     assert report["targets"]["discarded_copy_count"]["value"] == 0
 
 
+def test_control_plane_snapshots_overloaded_hosts_during_a_rack_loss(directory: Path) -> None:
+    with start_bench("control-plane", "--overloaded", "--scale", "0.03", "--disks-per-host", "4",
+                     "--directory", directory) as bench:
+        report = read_report(bench, expected_status=0)
+    assert None not in report["measurements"].values()
+    assert report["measurements"]["rack_voter_count"] > 0
+    assert report["targets"]["failed_snapshot_request_count"]["value"] == 0
+    assert report["targets"]["steady_leader_busy_percent"]["value"] > 0
+    assert_cluster_removed(directory)
+
+
 def test_interrupt_removes_the_cluster(directory):
     with start_bench("storm-disk", "--scale", "0.01", "--directory", directory) as bench:
         wait_for_step(bench, "storm")
