@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/rare_path.h"
 #include "manager/placement/spare_placement.h"
+#include "manager/server/step_budget.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/group_links.h"
 #include "manager/state/group_racks.h"
@@ -165,11 +166,14 @@ GroupReconciler::GroupReconciler(const LeaderContext& context, NodeRegistry& nod
 
 void GroupReconciler::schedule_step() {
   if (!step_timer_.is_pending()) {
-    step_timer_.start(std::max(0ns, next_step_time_ - context_.get_time()), [this] { run_step(); });
+    const Instant now = context_.get_time();
+    next_step_time_ = std::max(next_step_time_, now);
+    step_timer_.start(next_step_time_ - now, [this] { run_step(); });
   }
 }
 
 void GroupReconciler::run_step() {
+  const int step_count = count_due_steps(context_.get_time() - next_step_time_, kStepInterval);
   next_step_time_ = context_.get_time() + kStepInterval;
   if (detector_.is_gathering_reports()) {
     has_waited_for_reports_ = true;
@@ -181,6 +185,7 @@ void GroupReconciler::run_step() {
   }
   action_count_ = 0;
   const int action_limit =
+      step_count *
       std::max(kMinActionLimit, static_cast<int>(state_.get_nodes().size()) / kNodesPerAction);
   for (int count = 0; count < kMaxGroupsPerStep && action_count_ < action_limit &&
                       state_.get_writer().get_backlog() < kMaxCatalogBacklog;
@@ -307,6 +312,8 @@ std::vector<NodeId> GroupReconciler::list_stalled_nodes(GroupEntry& group,
 }
 
 void GroupReconciler::reconcile_group(GroupEntry& group) {
+  // Only a report starts the stall of a takeover. One that this visit finds has an unknown age.
+  const bool is_in_takeover = is_changing_primary(state_, group, context_.get_time());
   track_group_stall(state_, group, context_.get_time());
   update_failure_marks(group);
   state_.update_shared_racks(group);
@@ -356,7 +363,9 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
       std::ranges::any_of(health.voters, [](const MemberHealth& voter) {
         return voter.report != nullptr && voter.report->membership_version == 0;
       });
-  if ((!health.has_primary() || has_empty_voter) && !is_busy &&
+  // A takeover needs no barrier, which could also depose its winner. The sweep revisits the group.
+  const bool lacks_primary = !health.has_primary() && !is_in_takeover;
+  if ((lacks_primary || has_empty_voter) && !is_busy &&
       context_.get_time() >= group.next_barrier_time &&
       health.count_voters(MemberCondition::kUnreported) == 0 && health.may_commit()) {
     start_commit(group, GroupEntry::kBarrier, group.commits[GroupEntry::kBarrier].requested + 1,

@@ -88,6 +88,16 @@ void track_group_stall(const ClusterState& state, GroupEntry& group, Instant now
                                     : std::min(group.incomplete_start_time, now);
 }
 
+bool is_changing_primary(const ClusterState& state, const GroupEntry& group, Instant now) {
+  constexpr Duration kMaxTakeoverDuration = 500ms;
+  const Instant earliest_time = now - kMaxTakeoverDuration;
+  // After a cold start, a group waits for the reconciler before its stall has a start time.
+  return group.stall_start_time > earliest_time && group.stall_start_time <= now &&
+         std::ranges::all_of(group.record.voters(), [&](const proto::MemberRecord& voter) {
+           return state.get_node(voter.node_id()).last_absence_time < earliest_time;
+         });
+}
+
 bool lacks_complete_copy(const ClusterState& state, const GroupEntry& group, Instant now) {
   return group.incomplete_start_time <= now - kUnavailabilityDelay &&
          !has_reachable_complete_copy(state, group);

@@ -33,6 +33,7 @@ class AdminService {
     ledger_.load_records(std::move(contents.requests));
     scheduler_.load_schedules(contents.schedules);
     holds_.load_holds();
+    status_.find_lost_standbys();
     dispatcher_.load_records(contents);
     scheduler_.find_expired_bases();
     standby_driver_.schedule_step();

@@ -7,6 +7,7 @@
 
 #include "control/duplicate_report.h"
 #include "manager/registry/node_fault.h"
+#include "manager/server/step_budget.h"
 #include "manager/state/group_health.h"
 #include "manager/state/group_links.h"
 #include "manager/state/group_racks.h"
@@ -29,38 +30,23 @@ namespace steadydisk {
 namespace {
 
 constexpr int kMaxGroupsPerStep = 1024;
+constexpr size_t kGroupsPerBatch = 32;  // Their cache misses overlap.
 constexpr GroupId kEndGroupId = std::numeric_limits<GroupId>::max();
 constexpr Duration kStepInterval = 1ms;
 constexpr size_t kMaxUnrepairedGroupCauses = 16;
 // A fifth of the series that the largest cluster's metrics have.
 constexpr size_t kMaxLateWriteCounters = 50'000;
 
-GroupId find_next_id(const absl::btree_set<GroupId>& ids, GroupId previous_id) {
-  const auto next = ids.upper_bound(previous_id);
-  return next != ids.end() ? *next : kEndGroupId;
-}
-
 std::string format_name_set(const std::set<std::string>& names) {
   return format_name_list({names.begin(), names.end()});
-}
-
-// The voters of a takeover report its term before the winner reports that it leads. A voter whose
-// node has just been absent may have missed entries.
-bool is_changing_primary(const ClusterState& state, const GroupEntry& group, Instant now) {
-  constexpr Duration kMaxTakeoverDuration = 500ms;
-  const Instant earliest_time = now - kMaxTakeoverDuration;
-  // After a cold start, a group waits for the reconciler before its stall has a start time.
-  return group.stall_start_time > earliest_time && group.stall_start_time <= now &&
-         std::ranges::all_of(group.record.voters(), [&](const proto::MemberRecord& voter) {
-           return state.get_node(voter.node_id()).last_absence_time < earliest_time;
-         });
 }
 
 }  // namespace
 
 class StatusService::StatusBuilder {
  public:
-  explicit StatusBuilder(const AdminContext& context) : context_(context), state_(context.state) {}
+  StatusBuilder(const AdminContext& context, const std::vector<VolumeId>& lost_standby_ids)
+      : context_(context), state_(context.state), lost_standby_ids_(lost_standby_ids) {}
 
   // Returns false while nodes remain. A broken link unsettles no idle group.
   bool add_next_broken_links() {
@@ -82,66 +68,28 @@ class StatusService::StatusBuilder {
 
   // Returns false while groups remain.
   bool add_next_groups() {
-    for (int count = 0; count < kMaxGroupsPerStep; ++count) {
-      last_group_id_ = std::min(find_next_id(state_.get_unsettled_group_ids(), last_group_id_),
-                                find_next_id(partitioned_group_ids_, last_group_id_));
-      if (last_group_id_ == kEndGroupId) {
+    for (size_t count = 0; count < kMaxGroupsPerStep; count += kGroupsPerBatch) {
+      absl::InlinedVector<GroupId, 2 * kGroupsPerBatch> ids;
+      for (const auto* set :
+           {&state_.get_unsettled_group_ids(), &std::as_const(partitioned_group_ids_)}) {
+        auto next = set->upper_bound(last_group_id_);
+        for (size_t index = 0; index < kGroupsPerBatch && next != set->end(); ++index) {
+          ids.push_back(*next++);
+        }
+      }
+      std::ranges::sort(ids);
+      ids.erase(std::ranges::unique(ids).begin(), ids.end());
+      ids.resize(std::min(ids.size(), kGroupsPerBatch));
+      state_.prefetch_groups(ids);
+      for (const GroupId id : ids) {
+        last_group_id_ = id;
+        if (const GroupEntry* group = state_.find_group(id)) {
+          add_group(*group);
+        }
+      }
+      if (ids.size() < kGroupsPerBatch) {
+        last_group_id_ = kEndGroupId;
         return true;
-      }
-      const GroupEntry* entry = state_.find_group(last_group_id_);
-      if (entry == nullptr) {
-        continue;
-      }
-      const GroupEntry& group = *entry;
-      const GroupHealth health = assess_group(state_, group);
-      availability_.add_group(group, health, context_.get_time());
-      spares_.add_group(group, health);
-      for (const proto::MemberRecord* voter : list_outgoing_voters(group)) {
-        ++outgoing_voter_counts_[voter->node_id()];
-      }
-      if (group.is_ready() && !group.has_shared_rack() && is_rack_exposed(state_, group)) {
-        ++unshared_exposed_count_;
-      }
-      if (has_unrepaired_versions(health)) {
-        add_unrepaired_group(group, health);
-      }
-      // Without a primary, nothing shows whether a member has missed entries.
-      const bool is_complete =
-          health.is_current() &&
-          (health.has_primary() || is_changing_primary(state_, group, context_.get_time()));
-      const bool is_colocated = count_colocated_voters(state_, group.record) > 0;
-      const auto broken_link = find_broken_voter_link(state_, health);
-      if (!group.volume->record.is_ready() || (is_complete && !is_colocated && !broken_link)) {
-        continue;
-      }
-      if (broken_link) {
-        ++partitioned_count_;
-        broken_links_.insert(*broken_link);
-      }
-      colocated_count_ += is_colocated ? 1 : 0;
-      if (is_complete) {
-        add_degraded_group(group, health);
-        continue;
-      }
-      if (!is_colocated && !broken_link && is_moving(state_, group, health)) {
-        status_.set_moving_group_count(status_.moving_group_count() + 1);
-        continue;
-      }
-      add_degraded_group(group, health);
-      const bool has_faulty_voter =
-          std::ranges::any_of(group.record.voters(), [&](const proto::MemberRecord& voter) {
-            return state_.get_node(voter.node_id()).is_faulty();
-          });
-      if ((health.may_have_quorum() ? !describe_group_stall(state_, group, context_.get_time())
-                                    : has_connected_quorum(state_, group, nullptr)) &&
-          (!has_faulty_voter || has_serving_links(state_, group, nullptr)) &&
-          !lacks_complete_copy(state_, group, context_.get_time())) {
-        ++(has_faulty_voter || std::ranges::any_of(health.voters, &MemberHealth::is_gone)
-               ? unreplaced_count_
-               : rebuilding_count_);
-      } else {
-        status_.set_unavailable_group_count(status_.unavailable_group_count() + 1);
-        unavailable_volume_names_.insert(group.volume->record.name());
       }
     }
     return false;
@@ -391,6 +339,59 @@ class StatusService::StatusBuilder {
                           status_);
   }
 
+  void add_group(const GroupEntry& group) {
+    const GroupHealth health = assess_group(state_, group);
+    availability_.add_group(group, health, context_.get_time());
+    spares_.add_group(group, health);
+    for (const proto::MemberRecord* voter : list_outgoing_voters(group)) {
+      ++outgoing_voter_counts_[voter->node_id()];
+    }
+    if (group.is_ready() && !group.has_shared_rack() && is_rack_exposed(state_, group)) {
+      ++unshared_exposed_count_;
+    }
+    if (has_unrepaired_versions(health)) {
+      add_unrepaired_group(group, health);
+    }
+    // Without a primary, nothing shows whether a member has missed entries.
+    const bool is_complete =
+        health.is_current() &&
+        (health.has_primary() || is_changing_primary(state_, group, context_.get_time()));
+    const bool is_colocated = count_colocated_voters(state_, group.record) > 0;
+    const auto broken_link = find_broken_voter_link(state_, health);
+    if (!group.volume->record.is_ready() || (is_complete && !is_colocated && !broken_link)) {
+      return;
+    }
+    if (broken_link) {
+      ++partitioned_count_;
+      broken_links_.insert(*broken_link);
+    }
+    colocated_count_ += is_colocated ? 1 : 0;
+    if (is_complete) {
+      add_degraded_group(group, health);
+      return;
+    }
+    if (!is_colocated && !broken_link && is_moving(state_, group, health)) {
+      status_.set_moving_group_count(status_.moving_group_count() + 1);
+      return;
+    }
+    add_degraded_group(group, health);
+    const bool has_faulty_voter =
+        std::ranges::any_of(group.record.voters(), [&](const proto::MemberRecord& voter) {
+          return state_.get_node(voter.node_id()).is_faulty();
+        });
+    if ((health.may_have_quorum() ? !describe_group_stall(state_, group, context_.get_time())
+                                  : has_connected_quorum(state_, group, nullptr)) &&
+        (!has_faulty_voter || has_serving_links(state_, group, nullptr)) &&
+        !lacks_complete_copy(state_, group, context_.get_time())) {
+      ++(has_faulty_voter || std::ranges::any_of(health.voters, &MemberHealth::is_gone)
+             ? unreplaced_count_
+             : rebuilding_count_);
+    } else {
+      status_.set_unavailable_group_count(status_.unavailable_group_count() + 1);
+      unavailable_volume_names_.insert(group.volume->record.name());
+    }
+  }
+
   void add_unrepaired_group(const GroupEntry& group, const GroupHealth& health) {
     is_degraded_ = true;
     status_.set_unrepaired_group_count(status_.unrepaired_group_count() + 1);
@@ -403,9 +404,10 @@ class StatusService::StatusBuilder {
 
   void add_lost_standbys() {
     std::set<std::string> names;
-    for (const auto& [name, volume] : state_.get_volumes()) {
-      if (volume->record.is_lost_standby()) {
-        names.insert(name);
+    for (const VolumeId id : lost_standby_ids_) {
+      if (const VolumeState* volume = context_.state.find_volume(id);
+          volume != nullptr && volume->record.is_lost_standby()) {
+        names.insert(volume->record.name());
       }
     }
     if (!names.empty()) {
@@ -421,7 +423,10 @@ class StatusService::StatusBuilder {
   void add_degraded_group(const GroupEntry& group, const GroupHealth& health) {
     const std::string& volume_name = group.volume->record.name();
     status_.set_degraded_group_count(status_.degraded_group_count() + 1);
-    degraded_volume_names_.insert(volume_name);
+    if (std::exchange(last_degraded_volume_id_, group.volume->record.id()) !=
+        group.volume->record.id()) {
+      degraded_volume_names_.insert(volume_name);
+    }
     if (count_reachable_copies(state_, group.record, health) <= 1) {
       single_copy_volume_names_.insert(volume_name);
       status_.set_single_copy_group_count(status_.single_copy_group_count() + 1);
@@ -494,6 +499,7 @@ class StatusService::StatusBuilder {
 
   const AdminContext& context_;
   const ClusterState& state_;
+  const std::vector<VolumeId>& lost_standby_ids_;
   proto::ClusterStatus status_;
   std::set<std::string> causes_;
   AvailabilityAssessment availability_{state_};
@@ -512,6 +518,7 @@ class StatusService::StatusBuilder {
   bool has_stalled_volume_ = false;      // A gateway of version 1 reports no VolumeFault.
   uint64_t largest_incoming_bytes_ = 0;
   uint64_t reserved_metadata_bytes_ = 0;  // Beyond the reported use.
+  VolumeId last_degraded_volume_id_ = 0;  // The groups of a volume have neighboring ids.
   std::set<std::string> degraded_volume_names_;
   std::set<std::string> single_copy_volume_names_;
   std::set<std::string> unavailable_volume_names_;
@@ -529,18 +536,30 @@ StatusService::~StatusService() = default;
 void StatusService::handle_request(ConnectionId id, const proto::AdminRequest& request) {
   waiting_requests_[{id, request.request_id()}] = request.get_status();
   if (!timer_.is_pending()) {
-    run_step();
+    run_step(/*step_count=*/1);
   }
 }
 
-void StatusService::run_step() {
+void StatusService::find_lost_standbys() {
+  for (const auto& [name, volume] : context_.state.get_volumes()) {
+    if (volume->record.is_lost_standby()) {
+      lost_standby_ids_.push_back(volume->record.id());
+    }
+  }
+}
+
+void StatusService::run_step(int step_count) {
   if (!builder_) {
-    builder_ = std::make_unique<StatusBuilder>(context_);
+    builder_ = std::make_unique<StatusBuilder>(context_, lost_standby_ids_);
     served_requests_ = std::exchange(waiting_requests_, {});
   }
+  bool is_assessed = false;
   // The reports that are about to arrive would outdate the assessment.
-  if (!detector_.is_gathering_reports() && builder_->add_next_broken_links() &&
-      builder_->add_next_groups() && builder_->add_next_processes()) {
+  while (!detector_.is_gathering_reports() && !is_assessed && step_count-- > 0) {
+    is_assessed = builder_->add_next_broken_links() && builder_->add_next_groups() &&
+                  builder_->add_next_processes();
+  }
+  if (is_assessed) {
     builder_->add_group_causes();
     builder_->add_nodes();
     builder_->add_racks();
@@ -566,7 +585,9 @@ void StatusService::run_step() {
     }
   }
   if (builder_ || !waiting_requests_.empty()) {
-    timer_.start(kStepInterval, [this] { run_step(); });
+    timer_.start(kStepInterval, [this, due_time = context_.get_time() + kStepInterval] {
+      run_step(count_due_steps(context_.get_time() - due_time, kStepInterval));
+    });
   }
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "manager/registry/failure_detector.h"
 #include "manager/tasks/admin_task.h"
@@ -18,17 +19,20 @@ class StatusService {
                 std::function<proto::BackupStatus()> get_backup_status);
   ~StatusService();
 
+  // Call once the catalog is loaded. Only a merge, which precedes that, marks a standby as lost.
+  void find_lost_standbys();
   void handle_request(ConnectionId id, const proto::AdminRequest& request);
 
  private:
   class StatusBuilder;
   using Requests = std::map<std::pair<ConnectionId, uint64_t>, proto::GetStatus>;
 
-  void run_step();
+  void run_step(int step_count);
 
   const AdminContext& context_;
   const FailureDetector& detector_;
   std::function<proto::BackupStatus()> get_backup_status_;
+  std::vector<VolumeId> lost_standby_ids_;
   std::unique_ptr<StatusBuilder> builder_;
   Requests served_requests_;  // By `builder_`.
   Requests waiting_requests_;
