@@ -13,8 +13,12 @@ NodePool::NodePool(Runtime runtime, ClusterId cluster_id, Duration probe_delay)
 
 NodePool::~NodePool() {
   // Connections must not close in hash order, which differs between two runs of a simulator seed.
-  const absl::btree_map<NodeId, std::unique_ptr<NodeLink>> ordered_links(
+  // The order of a B-tree's destructor depends on the order of insertion too.
+  absl::btree_map<NodeId, std::unique_ptr<NodeLink>> ordered_links(
       std::make_move_iterator(links_.begin()), std::make_move_iterator(links_.end()));
+  for (auto& [node_id, link] : ordered_links) {
+    link.reset();
+  }
 }
 
 void NodePool::set_node_address(NodeId node_id, const std::string& address) {
