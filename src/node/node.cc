@@ -86,6 +86,10 @@ Result<std::vector<ShardThread>> Node::start_threads() {
 }
 
 Result<> Node::start_shards() {
+  // The checkpoint log of a sole store can have pages beyond its formatted size.
+  if (layout_.shards.size() == 1) {
+    layout_.shards.front().size = main_shard_thread_.device.get_size();
+  }
   const Result<std::vector<ShardThread>> threads = start_threads();
   Result<std::vector<ShardOptions>> shard_options = threads.and_then(
       [&](const auto&) { return make_shard_options(options_, layout_.shards, threads->size()); });

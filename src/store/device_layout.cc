@@ -199,6 +199,15 @@ class LayoutExtender final : LayoutOperation {
                         "in a cluster whose upgrade is finalized first",
                         shards_.format_version, kShardVersion);
     }
+    // Those pages can be beyond the formatted size. See CheckpointSpace.
+    if (shards_.table.size() == 1 &&
+        shards_.first_shard.superblock.overflow_index.block != kNoSlot) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "the store's checkpoint log has overflowed, and may use the space after the "
+          "store: start its node, and delete snapshots until it is below its "
+          "metadata limit");
+    }
     const uint64_t size = device_.get_size();
     const uint64_t offset =
         std::min(size, get_next_shard_offset(list_shard_ranges(shards_.table).back()));
