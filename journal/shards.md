@@ -57,6 +57,19 @@ the address of a replaced store that has no member, so only present shards count
 because two hold each write. One lost device with two shards looked like two, and a creation waited for good (seed 270
 of the first 300 with shards). Those rules now count names, like the ones for mass failure.
 
+## Found by an independent test
+
+**A store can use space beyond its formatted size.** Its checkpoint log overflows there on an enlarged device. The table
+gave a sole store only its formatted range, so such a store aborted its node, and `--extend` would have formatted those
+pages. A sole store gets the whole device again, and an overflowed one is not extended. Only stores of 0.2.0 are known
+to overflow, so the shards of a sharded device have no such space.
+
+**A node with a `data_directory` formatted a blank shard 0 after an extension.** It now reads both superblocks at every
+MiB of an existing file whose start is blank. That is 1/128 of what the file's creation wrote.
+
+**Sums hid a shard at its limit.** The alerts divide metadata and memory by their limits, so one of three shards could
+refuse writes at 33%. Those metrics are now the fullest shard's.
+
 ## Measurement
 
 Three nodes with TLS on tmpfs, three gateways, six disks at depth 32, 8 KiB writes for 5 s, alternating. Everything
@@ -74,6 +87,10 @@ That is 1.6 times, with all ten CPUs in use. Four threads and `dense` at full sc
 - A shard is charged for its share of the resident memory, or for its own maps if they are larger. Budget does not move
   between shards.
 - Spares ignore the shard index, as they ignore the sets of `node-sets.md`.
-- A blank shard 0 is noticed only beside shards of an equal division. After an extension, shard 1's offset is unknown,
-  and a blank shard 0 looks like an empty device.
+- `format` notices a blank shard 0 only beside shards of an equal division, or if the last 8 MiB hold data. After an
+  extension, shard 1 can start at any MiB, and a search would cost 16 million reads on each new 16 TiB drive. A new
+  shard at an offset with few significant bits would leave some thousand candidates, but changes the format.
+- The pool of the block maps is shared by the process, and each shard is charged for all of its fragmentation. By the
+  code, a shard can so count as full until its siblings have compacted. No test has shown that.
+- Shards on one thread each report that thread's stalls and rate limit, so the node's sums count them repeatedly.
 - The cost benchmark's emulated manager does not admit several shards.

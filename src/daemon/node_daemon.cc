@@ -1,10 +1,13 @@
 #include "daemon/node_daemon.h"
 
 #include <absl/strings/escaping.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "base/shard_limits.h"
 #include "config/label.h"
@@ -14,10 +17,13 @@
 #include "daemon/huge_page_heap.h"
 #include "io/profiled_device.h"
 #include "node/node.h"
+#include "posix/descriptor.h"
 #include "posix/device_serial.h"
 #include "posix/files.h"
 #include "posix/process_memory.h"
 #include "posix/processor_count.h"
+#include "store/persistence/journal_format.h"
+#include "store/store_size.h"
 #include "uring/file_device.h"
 
 namespace steadydisk {
@@ -89,6 +95,41 @@ std::string make_printable_label(const std::string& text) {
   return label.substr(label.size() - std::min<size_t>(label.size(), 255));
 }
 
+// The node formats a data file whose shard 0 is blank. After an extension, shard 1 can be at any
+// aligned offset. Reading each costs far less than the file's creation, which wrote all of it.
+Result<> refuse_blank_first_shard(const std::string& path, uint64_t size) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_valid()) {
+    return make_system_error(errno, "open", path);
+  }
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  std::vector<std::byte> block(kBlockSize);
+  for (uint64_t offset = 0; offset + kMinStoreBytes <= size; offset += kShardAlignmentBytes) {
+    for (uint64_t copy = 0; copy < kSuperblockCopyCount; ++copy) {
+      const bool is_read =
+          pread(file.get(), block.data(), block.size(),
+                offset + copy * kBlocksPerSuperblockCopy * kBlockSize) == std::ssize(block);
+      if (offset == 0 &&
+          (!is_read || std::ranges::count(block, std::byte{0}) < std::ssize(block))) {
+        return {};  // It is not blank, so the node's own scan decides.
+      }
+      if (!is_read) {
+        return make_system_error(errno, "read", path);
+      }
+      if (const Result<Superblock> superblock = decode_superblock(block);
+          superblock && superblock->shard.index > 0 &&
+          superblock->generation != kInitialGeneration) {
+        return make_error(ErrorCode::kCorruption,
+                          "shard 0 is blank, but the shard at offset={} has been used; nothing was "
+                          "written, so restore the first range, or replace the node's store with "
+                          "`steadydisk format --erase`",
+                          offset);
+      }
+    }
+  }
+  return {};
+}
+
 // Creates the data file if it is missing.
 Result<std::unique_ptr<FileDevice>> open_data_file(UringEventLoop& loop, const NodeDaemon& config) {
   const std::string path = get_store_path(config);
@@ -102,7 +143,12 @@ Result<std::unique_ptr<FileDevice>> open_data_file(UringEventLoop& loop, const N
                       "capacity is {} bytes, but {} has {} bytes and cannot be resized", size, path,
                       (*device)->get_size());
   }
-  if (device || device.error().code != ErrorCode::kNotFound) {
+  if (device) {
+    return refuse_blank_first_shard(path, (*device)->get_size()).map([&] {
+      return std::move(*device);
+    });
+  }
+  if (device.error().code != ErrorCode::kNotFound) {
     return device;
   }
   if (size == 0) {

@@ -3,6 +3,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <algorithm>
 #include <limits>
 #include <map>
 #include <set>
@@ -195,6 +196,20 @@ void add_control_hosts(const proto::ClusterStatus& status, MetricSet& metrics) {
   }
 }
 
+using Statistic = uint64_t (proto::NodeStatistics::*)() const;
+
+// A node refuses writes once one shard reaches its limit, which a sum would hide from the alerts.
+const proto::NodeStatistics& find_fullest_shard(const proto::NodeInfo& node, Statistic get_used,
+                                                Statistic get_limit) {
+  const auto compute_fraction = [&](const proto::NodeInfo& shard) {
+    return static_cast<double>((shard.statistics().*get_used)()) /
+           static_cast<double>(std::max<uint64_t>((shard.statistics().*get_limit)(), 1));
+  };
+  return node.shards().empty()
+             ? node.statistics()
+             : std::ranges::max_element(node.shards(), {}, compute_fraction)->statistics();
+}
+
 void add_node(const proto::NodeInfo& node, MetricSet& metrics) {
   const Labels labels = {{"node", node.name()}};
   metrics.add_value("node_info", "Always 1.", 1,
@@ -235,13 +250,20 @@ void add_node(const proto::NodeInfo& node, MetricSet& metrics) {
   add_value("node_retained_bytes", "Space that only snapshots hold.", statistics.retained_bytes());
   add_value("node_reclaim_backlog_bytes", "Space that deletions are estimated to free yet.",
             statistics.reclaim_backlog_bytes());
-  add_value("node_metadata_bytes", "Metadata in use.", statistics.metadata_bytes());
-  add_value("node_metadata_limit_bytes", "Metadata above which writes are refused.",
-            statistics.metadata_limit_bytes());
-  add_value("node_memory_bytes", "Memory of the replicas and their block maps.",
-            statistics.memory_bytes());
-  add_value("node_memory_limit_bytes", "Block map memory above which writes are refused.",
-            statistics.memory_limit_bytes());
+  using Statistics = proto::NodeStatistics;
+  const Statistics& metadata =
+      find_fullest_shard(node, &Statistics::metadata_bytes, &Statistics::metadata_limit_bytes);
+  add_value("node_metadata_bytes", "Metadata in use, in the shard nearest to its limit.",
+            metadata.metadata_bytes());
+  add_value("node_metadata_limit_bytes", "Metadata above which that shard refuses writes.",
+            metadata.metadata_limit_bytes());
+  const Statistics& memory =
+      find_fullest_shard(node, &Statistics::memory_bytes, &Statistics::memory_limit_bytes);
+  add_value("node_memory_bytes",
+            "Memory of the replicas and their block maps, in the shard nearest to its limit.",
+            memory.memory_bytes());
+  add_value("node_memory_limit_bytes", "Block map memory above which that shard refuses writes.",
+            memory.memory_limit_bytes());
   add_value("node_memory_budget_bytes", "Memory budget of the whole process.",
             statistics.memory_budget_bytes());
   add_value("node_device_read_bytes_total", "Bytes read from the device.",

@@ -1,5 +1,6 @@
 """Nodes whose device has several shards."""
 
+import contextlib
 import json
 import os
 import random
@@ -11,8 +12,9 @@ import pytest
 
 from support.cluster import (BINARY, MIB, OLD_BINARY, assert_failure, run_program,
                              run_steadydisk, wait_until)
-
-SHARD_BYTES = 32 * MIB
+from support.metrics import scrape_metrics
+from support.shards import SHARD_BYTES, start_extended_cluster
+from support.tls import TlsCluster
 
 
 def make_node_command(binary: str, path: Path) -> list[Any]:
@@ -163,6 +165,46 @@ def test_extension_grows_a_node_in_place(make_cluster):
     cluster.create_attached_volume("w", len(larger_data))
     cluster.write_export("w", larger_data)
     cluster.assert_contents("w", larger_data)
+
+
+@pytest.mark.parametrize("damaged_copy_count", [0, 1])
+def test_node_does_not_format_a_blank_first_shard_of_an_extended_file(
+        make_cluster, damaged_copy_count):
+    cluster = make_cluster()
+    path = start_extended_cluster(cluster)
+    cluster.kill_processes("node-0")
+    with path.open("r+b") as file:
+        file.write(bytes(SHARD_BYTES + damaged_copy_count * 4096))
+    contents = path.read_bytes()
+    assert_failure(run_steadydisk("cluster", "start", cluster.directory, "node-0", check=False),
+                   f"shard 0 is blank, but the shard at offset={SHARD_BYTES} has been used")
+    assert path.read_bytes() == contents
+    format_file(path, "--erase")
+    cluster.start_process("node-0")
+    wait_until(lambda: cluster.query_json("node", "show", "node-0")["shard_count"] == 1,
+               "the new store has joined")
+
+
+def test_metrics_for_the_alerts_show_the_fullest_shard(sharded_cluster):
+    cluster = sharded_cluster
+    cluster.create_attached_volume("v", MIB)
+    cluster.write_export("v", random.randbytes(MIB))
+    name = cluster.query_json("volume", "show", "v")["groups"][0]["primary"]
+    with contextlib.ExitStack() as stack:
+        secure = TlsCluster(stack, cluster, is_running=True)
+        secure.start_exporter()
+        wait_until(lambda: "steadydisk_node_memory_bytes" in scrape_metrics(secure), "it scrapes")
+
+        def has_fullest_shard(resource: str) -> bool:
+            samples = dict(line.rsplit(" ", 1) for line in scrape_metrics(secure).splitlines())
+            keys = [f"{resource}_bytes", f"{resource}_limit_bytes"]
+            usages = [[shard["statistics"][key] for key in keys]
+                      for shard in cluster.query_json("node", "show", name)["shards"]]
+            return max(usages, key=lambda usage: usage[0] / usage[1]) == [
+                float(samples[f'steadydisk_node_{key}{{node="{name}"}}']) for key in keys]
+
+        wait_until(lambda: has_fullest_shard("metadata") and has_fullest_shard("memory"),
+                   "the metrics are those of the fullest shard")
 
 
 def test_shards_setting_is_refused_for_a_formatted_device(tmp_path):
