@@ -93,4 +93,6 @@ That is 1.6 times, with all ten CPUs in use. Four threads and `dense` at full sc
 - The pool of the block maps is shared by the process, and each shard is charged for all of its fragmentation. By the
   code, a shard can so count as full until its siblings have compacted. No test has shown that.
 - Shards on one thread each report that thread's stalls and rate limit, so the node's sums count them repeatedly.
+- `--extend` through a second path ends a running node. A node's start first asks the peers for the owner, which
+  `format` cannot, and an idle owner changes nothing on the device.
 - The cost benchmark's emulated manager does not admit several shards.

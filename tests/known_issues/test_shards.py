@@ -9,7 +9,7 @@ from typing import Any, Callable, Iterator
 import pytest
 
 from known_issues.expectations import expect_true, fails_always, poll_until
-from support.cluster import MIB, Cluster, run_steadydisk, wait_until
+from support.cluster import MIB, Cluster, run_program, run_steadydisk, wait_until
 from support.shards import SHARD_BYTES, start_extended_cluster
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
@@ -52,6 +52,23 @@ def test_format_refuses_a_blank_first_shard_of_an_extended_device(
 
     expect_true(run_steadydisk("format", path, check=False).returncode != 0,
                 "the device was formatted without --erase")
+
+
+@fails_always
+@pytest.mark.skipif(os.geteuid() != 0, reason="a loop device needs root")
+def test_extension_through_a_second_path_leaves_the_running_node_alone(
+        threaded_cluster: Cluster) -> None:
+    cluster = threaded_cluster
+    path = cluster.get_store_path("node-0")
+    os.truncate(path, 3 * SHARD_BYTES)
+    second_path = run_program("losetup", "--find", "--show", path).stdout.strip()
+    try:
+        run_steadydisk("format", second_path, "--extend", check=False)
+    finally:
+        run_program("losetup", "--detach", second_path)
+
+    expect_true(not poll_until(lambda: cluster.get_pids()["node-0"] is None, timeout_seconds=3),
+                "the node has exited")
 
 
 @fails_always
