@@ -95,4 +95,6 @@ That is 1.6 times, with all ten CPUs in use. Four threads and `dense` at full sc
 - Shards on one thread each report that thread's stalls and rate limit, so the node's sums count them repeatedly.
 - `--extend` through a second path ends a running node. A node's start first asks the peers for the owner, which
   `format` cannot, and an idle owner changes nothing on the device.
+- A fast writer can fill one shard before its copies move. With groups of a third of a shard, three extended nodes gave
+  `ENOSPC` three times below two thirds of their capacity, and each time accepted writes again within 12 s.
 - The cost benchmark's emulated manager does not admit several shards.
