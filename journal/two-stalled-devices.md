@@ -14,9 +14,15 @@ Two devices at a tenth of their speed made 86,000 late, because 30% of the group
 | Beyond 16 MiB, take only the entries of groups that hedge | Not built. It needs less memory, but the other groups' members then lag and need a fill. |
 | **Borrow unused memory, only in a stall** | Chosen |
 
-A device is stalled if its journal made no progress while the backlog grew from 8 to 16 MiB. That needs no clock, and an overloaded
-device never qualifies, since its backlog stays above 8 MiB. The limit then stays at its peak for 2 s after the device resumes.
+A device is stalled if its journal made no progress while the backlog grew from 8 to 16 MiB. Its delay must also be at least 125 ms. An overloaded
+device does not qualify, since its backlog stays above 8 MiB. The limit then stays at its peak for 2 s after the device resumes.
 Otherwise the node would refuse entries just as it recovers.
+
+The delay was first not required. A batch takes two writes in sequence, so the journal of a device with a latency of 100 ms first advances
+after 200 ms, when 100 MB/s have left 20 MB. It counted as stalled, and `DeviceThatProgressesKeepsAShortBacklog` exceeded 17 MiB on six of seven
+seeds. Now none of twelve does. One of them misses the test's lower bound by 0.7%, since it samples only after the writes have completed.
+By calculation, a host at 10,000 IOPS reaches 16 MiB after 135 ms. A busier one refuses entries until the stall is 125 ms old.
+A device whose every write takes longer than that can still count as stalled.
 
 The first version took half of the space below the write limit. `HungDeviceDelaysNoWriteAndItsPrimaryMoves` then found its 32 MiB store
 above the old bound. Such a store should borrow nothing, so another 16 MiB now stay free.

@@ -11,6 +11,9 @@ namespace {
 constexpr uint64_t kMaxBorrowedBytes = uint64_t{240} << 20;
 // After a stall, the device has this long to write its backlog, before the node refuses entries.
 constexpr Duration kDrainTimeout = 2s;
+// A journal batch needs two writes in sequence, so a slow device's journal can also stay at one
+// sequence while the backlog doubles. A host at 10,000 IOPS takes longer to reach kBaseBytes.
+constexpr Duration kMinStallDelay = 125ms;
 
 uint64_t get_unused_bytes(uint64_t used_bytes, uint64_t limit_bytes) {
   return limit_bytes - std::min(used_bytes, limit_bytes);
@@ -37,7 +40,8 @@ bool BacklogLimit::is_exceeded(const BlockStore& store, Instant now) {
     return false;
   }
   initial_sequence_ = initial_sequence_.value_or(store.get_journal_sequence());
-  if (initial_sequence_ == store.get_journal_sequence()) {
+  if (initial_sequence_ == store.get_journal_sequence() &&
+      store.get_device_delay() >= kMinStallDelay) {
     stall_bytes_ = pending_bytes;
     stall_time_ = now;
   }
