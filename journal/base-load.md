@@ -89,3 +89,9 @@ and two device writes. By calculation, over 1% of the small writes arrive behind
 
 Reading neighbors got 243, 530 and 834 MB/s with half, all and twice their share, at a write p99 of the others of 1.7, 1.6 and 2.1 ms (1.3 to 2.0 when idle). Inlining
 200 MB/s of bulk data, so that small writes need not wait for two device writes, gained nothing: 274 MB/s and 3.9 ms, against 261 MB/s and 3.5 ms.
+
+## A volume that starts under overload
+
+`LateBaseLoadTest` passed once, but its issue remains. It counted the completions in 500 ms, and the late volume's rate varies that much:
+twelve seeds gave 535 to 1,090 for both volumes, where it required 900. All twelve had a p99 of 1.4 to 2.2 s, so the run with 1,090
+was draining a backlog. The test now also requires the p99 of the other base load tests, 10 ms.

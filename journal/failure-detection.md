@@ -96,6 +96,10 @@ Two earlier builds, of which each was run at one size or both, had no unavailabl
 50, 0.4.0 had none after its warm-up. With changing hosts among 400, half are the manager's transfers, and most others leave a host that
 really takes up to 500 ms for each iteration. The remaining gaps are mostly replacements of copies on a slow node.
 
+`JitteryHostLossTest` passed once with this detector, but its issue remains. Each of twelve seeds had a write of 1.0 to 1.2 s: five within the
+first two host losses, and the others only after 46 to 171, where the test stopped at 32. When the jitter starts again 3 s before each loss,
+5 of 32 losses show it, so the test now does that. The start of the jitter alone also delayed a write by 1 s, in 3 of those 32 rounds.
+
 ## Not tried
 
 - Derive the standby's interval from round trips alone, and cap the probe delay at 1.5 times the median commit. Only the

@@ -173,7 +173,12 @@ TEST_P(LateBaseLoadTest, QuietVolumeThatStartsUnderOverloadGetsItsRate) {
   world.run_for(500ms);
   run_base_load(2s);
   const Measurement measurement = run_base_load(500ms);
-  run_expected_failure([&] { EXPECT_GT(measurement.base_count, kBaseIops * 9 / 10); });
+  // The count alone can pass while the volume still has a backlog.
+  run_expected_failure([&] {
+    EXPECT_LT(measurement.base_p99 / 1us, kLateWriteLatency / 1us)
+        << "base_count=" << measurement.base_count;
+    EXPECT_GT(measurement.base_count, kBaseIops * 9 / 10);
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(Traffic, LateBaseLoadTest, testing::Values(ExcessTraffic{8 << 10, 256}));

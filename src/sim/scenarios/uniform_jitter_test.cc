@@ -44,18 +44,25 @@ TEST_F(UniformJitterTest, NoNodeIsNamedSlowAndLosesPrimaries) {
 
 using JitteryHostLossTest = GrayFixture;
 
-// Only some losses show the issue, so the test repeats them until one does.
+// About one in six losses shows the issue if the jitter began seconds ago, and one in a hundred
+// otherwise. So the test repeats both the jitter's start and the loss until one does.
 TEST_F(JitteryHostLossTest, NoWriteTakesASecond) {
-  world.get_network().get_options().latency = {550us, 4ms, 0.05, 200ms};
+  LatencyModel& latency = world.get_network().get_options().latency;
+  const LatencyModel initial_latency = latency;
+  const LatencyModel jittery_latency{550us, 4ms, 0.05, 200ms};
+  latency = jittery_latency;
   run_load(3s);
   Duration max_latency = run_load(5s).writes.get_quantile(1);
   ASSERT_LT(max_latency / 1ms, 1000);
-  for (size_t index = 0; index < 32 && max_latency < 1s; ++index) {
+  for (size_t index = 0; index < 128 && max_latency < 1s; ++index) {
     NodeHost& node = *cluster.get_nodes()[index % cluster.get_nodes().size()];
     node.crash(CrashKind::kPowerLoss);
     max_latency = run_load(1s).writes.get_quantile(1);
     node.start();
+    latency = initial_latency;
     world.run_for(15s);
+    latency = jittery_latency;
+    run_load(3s);
   }
   run_expected_failure([&] { EXPECT_LT(max_latency / 1ms, 1000); });
 }
