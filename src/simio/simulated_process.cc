@@ -231,6 +231,14 @@ void SimulatedProcess::run_iteration() {
   while (!deferred_.empty()) {
     run_callbacks(deferred_);
   }
+  // As in UringEventLoop, the callbacks that this iteration has posted do not wait for another
+  // wake-up. Without a wake delay, the next iteration runs them at the same instant.
+  if (max_wake_delay_ > 0ns) {
+    run_callbacks(completions_);
+    while (!deferred_.empty()) {
+      run_callbacks(deferred_);
+    }
+  }
   run_callbacks(submissions_);
   is_executing_ = false;
   get_stall_detector().record_iteration(due_time, get_time());

@@ -154,6 +154,11 @@ void UringEventLoop::run() {
     while (!deferred_.empty()) {
       run_callbacks(deferred_);
     }
+    // A starved thread can wait long for its next iteration, so a message that it has posted to
+    // itself, such as a shard's heartbeat, leaves in this one.
+    if (has_posted_callbacks()) {
+      collect_posted_callbacks();
+    }
     // Only once, so that a chain of operations cannot starve the sockets.
     run_callbacks(completions_);
     while (!deferred_.empty() || !submissions_.empty()) {

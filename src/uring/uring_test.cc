@@ -129,6 +129,19 @@ TEST_P(UringTest, DeliversACompletionBeforeTheSubmissionsButNotAChainOfThem) {
   EXPECT_THAT(order, ElementsAre("first completion", "submission", "second completion"));
 }
 
+TEST_P(UringTest, RunsACallbackThatATimerPostsBeforeTheSubmissionsButNotAChainOfThem) {
+  std::vector<std::string> order;
+  loop_->start_timer(loop_->get_time(), [&] {
+    loop_->defer_submission([&] { order.emplace_back("submission"); });
+    loop_->post([&] {
+      order.emplace_back("first callback");
+      loop_->post([&] { order.emplace_back("second callback"); });
+    });
+  });
+  ASSERT_TRUE(run_until([&] { return order.size() == 3; }));
+  EXPECT_THAT(order, ElementsAre("first callback", "submission", "second callback"));
+}
+
 TEST_P(UringTest, ReceivesLargePayloadsInPlaceAndEchoesThem) {
   UringNetwork network(*loop_);
   const Buffer data = make_pattern(8 << 20);
