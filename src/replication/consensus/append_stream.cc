@@ -19,7 +19,8 @@ constexpr Duration kLagTimeout = 1s;
 // An acknowledgement takes up to this many iterations of the follower's event loop.
 constexpr int kIterationsPerAcknowledgement = 4;
 constexpr Duration kMaxHostAllowance = 2s;
-constexpr Duration kHostAllowanceLifetime = 5s;
+constexpr Duration kHostAllowanceHoldTime = 5s;
+constexpr Duration kHostAllowanceDecayTime = 5s;
 
 // A follower confirms a hedge only for entries in its log. So while the group commits no faster
 // than it, the window covers all that may be hedged.
@@ -211,8 +212,13 @@ void AppendStream::record_probe_reply() {
   }
 }
 
+// Only the largest sample is kept. It decays gradually, so that a smaller one replaces it before a
+// follower that is still starved has no allowance.
 Duration AppendStream::get_host_allowance(Instant now) const {
-  return now - host_allowance_time_ < kHostAllowanceLifetime ? host_allowance_ : 0ns;
+  const Duration remaining_time =
+      std::clamp(host_allowance_time_ + kHostAllowanceHoldTime + kHostAllowanceDecayTime - now,
+                 Duration::zero(), kHostAllowanceDecayTime);
+  return host_allowance_ * (remaining_time / 1ms) / (kHostAllowanceDecayTime / 1ms);
 }
 
 void AppendStream::record_progress() {
