@@ -100,6 +100,27 @@ really takes up to 500 ms for each iteration. The remaining gaps are mostly repl
 first two host losses, and the others only after 46 to 171, where the test stopped at 32. When the jitter starts again 3 s before each loss,
 5 of 32 losses show it, so the test now does that. The start of the jitter alone also delayed a write by 1 s, in 3 of those 32 rounds.
 
+### Starved hosts after the shards
+
+With shards, `JitteryFleetTest` had 23 degraded groups and 28 installs without a fault. There were two causes.
+
+1. A regression. A shard posts its heartbeat to the node's manager connection, and a post waited for the loop's next
+   iteration, also on the same thread. Two wake-ups of up to 500 ms exceed `node_timeout`, so a starved node was down, and
+   its copies were replaced. `UringEventLoop` now collects posts once more before it submits, and so does a simulated
+   process with a wake delay. A shard on another thread still needs that thread's wake-up too.
+2. An older weakness. A stream kept only its largest allowance, for 5 s, and discarded smaller samples. At the expiry, a
+   follower that was still starved had none, and was lagging after 1 s. The allowance now decays over a further 5 s.
+
+| 30 nodes, seeds 1 to 6, no fault | Nodes declared down, with the warm-up | Degraded groups | Installs |
+| --- | --- | --- | --- |
+| An earlier build, probably without shards; its commit was not recorded | 0 | 0, 1, 2, 0, 0, 1 | 0, 1, 3, 0, 0, 0 |
+| With the shards | At least 1 to 6 for each seed | 23 in seed 1 | 28 in seed 1 |
+| First fix, seeds 1 to 5 | 0 | 1, 1, 2, 0, 1 | 1, 0, 1, 0, 2 |
+| Both fixes | 0 | 0, 1, 1, 0, 1, 0 | 0 |
+
+So the test's zero does not hold for every seed: three of six still show one degraded group, without an install. Seed 3
+showed one unavailable group after the rack's loss, with no failed request. Neither was traced.
+
 ## Not tried
 
 - Derive the standby's interval from round trips alone, and cap the probe delay at 1.5 times the median commit. Only the
