@@ -1,6 +1,8 @@
 // The leader's work follows changes of membership, and keeps its rate on a busy thread. All
 // durations are virtual.
 
+#include <ranges>
+
 #include "manager/manager_fixture.h"
 
 namespace steadydisk {
