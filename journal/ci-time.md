@@ -19,7 +19,7 @@ Ten checks that only version 22 has are off, because they flagged correct code. 
 
 - Starting every test of over 30 s first put 14 large clusters on the disk at once, which took 32 GB. Only the six longest start first now.
 - A module's shared cluster was started in each worker, with 2.2 GB. Its users now form one group.
-- Clang's precompiled headers hid four errors that GCC reported, each for a quarter of an hour or more. Only the release build finds a missing include or an incomplete type.
+- Clang's precompiled headers hid five errors that GCC reported later. Only the release build finds a missing include or an incomplete type.
 
 ## A seed that replayed in two ways
 

@@ -80,6 +80,7 @@ Eight loops are slower than four, presumably because their batches are smaller, 
 ## Next
 
 1. Explain `burst`, limit the growth, and run `storm` and `overload`. Then make the loops the default, and delete `ThreadedNetwork`, `SimulatedThread` and the second connection of `NodeLink`.
+   Commit `4bb4385c` does both, except for `Runtime::threaded_network`. It is in the history, but not in the product, and was tested only on an earlier base.
 2. Find the latency that limits one disk, and then shorten the control loop's part: allocations, clock reads, and the cache misses on a returned operation.
 3. Beyond about 300,000 IOPS, the front ends must move to the request loops. That needs the cancellation barrier, an atomic snapshot clock, and `GroupWrite` on the group's loop.
 4. Attribute a late request to the stall of its request loop. It now counts as `network`.
