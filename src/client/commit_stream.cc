@@ -118,14 +118,6 @@ void CommitStream::start_attempt() {
 }
 
 void CommitStream::send_operations() {
-  // A busy stream never closes its exchange. It drains before it moves to a network thread, because
-  // two connections could reorder its requests.
-  if (exchange_.can_offload()) {
-    if (sent_count_ > 0) {
-      return;
-    }
-    exchange_.open(target_.node_id);
-  }
   const LogPosition required_position = std::max(watermark_, secured_position_);
   while (sent_count_ < std::min(operations_.size(), window_size_) &&
          (sent_count_ == 0 ||

@@ -7,7 +7,6 @@
 #include "control/control_frame.h"
 #include "discovery/address_hash.h"
 #include "discovery/discovery.pb.h"
-#include "io/threaded_network.h"
 
 namespace steadydisk {
 namespace {
@@ -29,122 +28,24 @@ Instant get_send_time(uint64_t token) {
   return Instant(Duration(static_cast<int64_t>(token & ~kPeriodicTokenFlag)));
 }
 
-// Of a request and its reply.
-size_t get_transfer_bytes(const Message& request) {
-  if (const auto* read = std::get_if<ReadRequest>(&request)) {
-    return read->kind == ReadRequest::Kind::kData ? size_t{read->blocks.count} * kBlockSize : 0;
-  }
-  const auto* commit = std::get_if<CommitRequest>(&request);
-  const auto* mutation = commit != nullptr ? std::get_if<Mutation>(&commit->operation) : nullptr;
-  return mutation != nullptr ? mutation->data.size() : 0;
-}
-
-// The last time at which a part of a frame was seen to have arrived. On a slow link, one frame can
-// take longer than the connection's timeout.
-Instant poll_frame_progress(NodeConnection& connection, Instant now) {
-  const size_t bytes = connection.dialer.get_partial_frame_bytes();
-  if (std::exchange(connection.partial_frame_bytes, bytes) != bytes && bytes != 0) {
-    connection.frame_progress_time = now;
-  }
-  return connection.frame_progress_time;
-}
-
 }  // namespace
 
 NodeLink::NodeLink(NodePool& pool, NodeId node_id)
     : pool_(pool),
       estimate_(pool.estimator_.get_estimate(node_id)),
-      direct_(make_connection(pool.runtime_.network, direct_,
-                              [this](const Error&) { handle_close(); })),
-      prober_(pool.runtime_.loop, direct_.dialer, *pool.handshake_budget_,
+      dialer_(pool.runtime_, Hello{.cluster_id = pool.cluster_id_},
+              {.on_message = [this](Message&& message) { handle_message(std::move(message)); },
+               .on_close = [this](const Error&) { handle_close(); }},
+              &pool.tickets_),
+      prober_(pool.runtime_.loop, dialer_, *pool.handshake_budget_,
               {[this](Message&& message) { handle_standby_message(message); },
-               [this] { standby_digest_ = make_initial_digest(); }, [this] { handle_switch(); }}),
-      threaded_(make_connection(pool.runtime_.threaded_network != nullptr
-                                    ? *pool.runtime_.threaded_network
-                                    : pool.runtime_.network,
-                                threaded_, [this](const Error&) { handle_threaded_close(); })) {}
-
-NodeConnection NodeLink::make_connection(Network& network, NodeConnection& connection,
-                                         Callback<const Error&> on_close) {
-  const Runtime& runtime = pool_.runtime_;
-  return {Dialer(
-      {runtime.loop, network, runtime.random, runtime.versions},
-      Hello{.cluster_id = pool_.cluster_id_},
-      {.on_message = [this, &connection](
-                         Message&& message) { handle_message(connection, std::move(message)); },
-       .on_close = std::move(on_close)},
-      &pool_.tickets_)};
-}
+               [this] { standby_digest_ = make_initial_digest(); }, [this] { handle_switch(); }}) {}
 
 void NodeLink::set_address(const std::string& address) {
-  direct_.dialer.set_address(address);
-  threaded_.dialer.set_address(address);
+  dialer_.set_address(address);
   address_hash_ = hash_address(address);
-  direct_.directory_digest = make_initial_digest();
-  direct_silence_start_time_.reset();
+  directory_digest_ = make_initial_digest();
   prober_.close_standby();
-  reset_threaded_state();
-}
-
-// No request waits for the threaded connection to open or to recover.
-NodeConnection& NodeLink::select_connection() {
-  ThreadedNetwork* const network = pool_.runtime_.threaded_network;
-  if (network == nullptr || !network->should_offload() || is_suspect()) {
-    return direct_;
-  }
-  if (!is_threaded_usable_ && !threaded_silence_start_time_) {
-    send_message(threaded_, Ping{.token = kUnsampledToken});
-  }
-  return is_threaded_usable_ ? threaded_ : direct_;
-}
-
-void NodeLink::reset_threaded_state() {
-  threaded_.directory_digest = make_initial_digest();
-  is_threaded_usable_ = false;
-  threaded_silence_start_time_.reset();
-  threaded_timer_.cancel();
-}
-
-void NodeLink::handle_threaded_close() {
-  reset_threaded_state();
-  notify_exchanges(/*is_connection_lost=*/true, &threaded_);
-}
-
-// Silence first causes a ping. If the node is then heard only on the direct connection, the
-// exchanges move to that.
-void NodeLink::check_threaded_silence() {
-  if (!threaded_silence_start_time_) {
-    if (std::ranges::none_of(exchanges_, [&](const auto& entry) {
-          return entry.second->connection_ == &threaded_;
-        })) {
-      return;
-    }
-    threaded_silence_start_time_ = pool_.get_time();
-  }
-  threaded_silence_start_time_ =
-      std::max(*threaded_silence_start_time_, poll_frame_progress(threaded_, pool_.get_time()));
-  const Duration silence = pool_.get_time() - *threaded_silence_start_time_;
-  if (silence < get_probe_delay()) {
-    schedule_threaded_check(get_probe_delay() - silence, /*is_pinged=*/false);
-  } else if (!is_threaded_pinged_) {
-    send_message(threaded_, Ping{.token = kUnsampledToken});
-    schedule_threaded_check(get_probe_timeout(), /*is_pinged=*/true);
-  } else if (silence >= get_connection_timeout()) {
-    threaded_.dialer.reset_connection();
-    handle_threaded_close();
-  } else {
-    schedule_threaded_check(std::min(silence, kSamplingInterval), /*is_pinged=*/true);
-    if (silence_start_time_ > *threaded_silence_start_time_ &&
-        std::exchange(is_threaded_usable_, false)) {
-      count_rare_path<"client.network_thread_stalled">();
-      notify_exchanges(/*is_connection_lost=*/true, &threaded_);
-    }
-  }
-}
-
-void NodeLink::schedule_threaded_check(Duration delay, bool is_pinged) {
-  is_threaded_pinged_ = is_pinged;
-  threaded_timer_.start(delay, [this] { check_threaded_silence(); });
 }
 
 void NodeLink::set_down(bool is_down) {
@@ -198,7 +99,7 @@ void NodeLink::send_due_probe() {
 
 void NodeLink::send_keepalive() {
   if (unanswered_keepalive_count_++ == 0) {
-    direct_.dialer.send(Ping{.token = kUnsampledToken});
+    dialer_.send(Ping{.token = kUnsampledToken});
   } else {
     send_probe(pool_.get_time());  // The failure detector replaces a connection that stays silent.
   }
@@ -217,10 +118,9 @@ void NodeLink::send_probe(Instant now, Duration min_interval, bool has_padding) 
   probe_time_ = now;
   const uint64_t token = static_cast<uint64_t>(now.time_since_epoch().count()) |
                          (now == periodic_probe_time_ ? kPeriodicTokenFlag : 0);
-  is_probe_pending_ =
-      has_padding || needs_padding()
-          ? send_message(direct_, Echo{token, Buffer::allocate_zeroed(kPaddingBytes)})
-          : send_message(direct_, pool_.contention_.make_ping(token, now));
+  is_probe_pending_ = has_padding || needs_padding()
+                          ? send_message(Echo{token, Buffer::allocate_zeroed(kPaddingBytes)})
+                          : send_message(pool_.contention_.make_ping(token, now));
 }
 
 void NodeLink::start_probing() { prober_.start_probing(get_typical_timeout() / 3); }
@@ -235,12 +135,9 @@ void NodeLink::probe_reference_node() {
   }
 }
 
-bool NodeLink::send_request(NodeConnection& connection, const Message& message) {
-  if (ThreadedNetwork* const network = pool_.runtime_.threaded_network) {
-    network->record_transfer(get_transfer_bytes(message));
-  }
+bool NodeLink::send_request(const Message& message) {
   send_due_probe();
-  return send_message(connection, message);
+  return send_message(message);
 }
 
 // After a suspicion, more samples soon show whether it was a pause or the link has jitter.
@@ -255,27 +152,16 @@ void NodeLink::sample_round_trip(Instant now, Duration interval) {
   }
 }
 
-bool NodeLink::send_message(NodeConnection& connection, const Message& message) {
-  const bool is_threaded = &connection == &threaded_;
-  if (connection.dialer.get_queued_bytes() > kMaxQueuedBytes || !connection.dialer.send(message)) {
-    if (!is_threaded) {
-      set_down(true);
-    }
+bool NodeLink::send_message(const Message& message) {
+  if (dialer_.get_queued_bytes() > kMaxQueuedBytes || !dialer_.send(message)) {
+    set_down(true);
     return false;
   }
   if (!std::exchange(is_reply_due_, true)) {
     silence_start_time_ = pool_.get_time();
   }
-  if (!is_threaded) {
-    direct_silence_start_time_ = direct_silence_start_time_.value_or(pool_.get_time());
-    if (is_suspect()) {
-      start_probing();
-    }
-  } else if (!threaded_silence_start_time_) {
-    threaded_silence_start_time_ = pool_.get_time();
-    if (!threaded_timer_.is_pending() || is_threaded_pinged_) {
-      schedule_threaded_check(get_probe_delay(), /*is_pinged=*/false);
-    }
+  if (is_suspect()) {
+    start_probing();
   }
   if (!silence_timer_.is_pending() && (!is_suspect() || !exchanges_.empty())) {
     schedule_silence_check(get_probe_delay());
@@ -283,14 +169,8 @@ bool NodeLink::send_message(NodeConnection& connection, const Message& message) 
   return true;
 }
 
-void NodeLink::handle_message(NodeConnection& connection, Message&& message) {
-  if (&connection == &threaded_) {
-    is_threaded_usable_ = true;
-    threaded_silence_start_time_.reset();
-  } else {
-    direct_silence_start_time_.reset();
-    prober_.stop_probing();
-  }
+void NodeLink::handle_message(Message&& message) {
+  prober_.stop_probing();
   const Instant now = pool_.last_message_time_ = heard_time_ = silence_start_time_ =
       pool_.get_time();
   is_reply_due_ = false;
@@ -314,7 +194,7 @@ void NodeLink::handle_message(NodeConnection& connection, Message&& message) {
       }
     }
     if constexpr (std::same_as<Body, ControlFrame>) {
-      record_directory_digest(connection.directory_digest, message);
+      record_directory_digest(directory_digest_, message);
     } else if constexpr (requires { body.token; }) {
       handle_probe_reply(body.token);
     } else if constexpr (requires { body.request_id; }) {
@@ -405,33 +285,29 @@ void NodeLink::handle_standby_message(const Message& message) {
 
 void NodeLink::handle_switch() {
   const Instant now = pool_.get_time();
-  std::swap(direct_.directory_digest, standby_digest_);
+  std::swap(directory_digest_, standby_digest_);
   is_reply_due_ = is_probe_pending_ = false;
-  direct_silence_start_time_.reset();
   pool_.last_message_time_ = heard_time_ = silence_start_time_ = now;
   schedule_silence_check(get_probe_delay());
   if (is_suspect()) {
     send_probe(now);
   }
-  notify_exchanges(/*is_connection_lost=*/true, &direct_);
+  notify_exchanges(/*is_connection_lost=*/true);
 }
 
 void NodeLink::handle_close() {
-  direct_.directory_digest = make_initial_digest();
-  direct_silence_start_time_.reset();
+  directory_digest_ = make_initial_digest();
   suspicion_time_ = Instant::min();
   prober_.stop_probing();
-  threaded_.dialer.reset_connection();
-  reset_threaded_state();
   pool_.estimator_.set_reachable(estimate_.node_id, false);
   is_reply_due_ = is_probe_pending_ = false;
   notify_exchanges(/*is_connection_lost=*/true);
 }
 
 // An observer may close and open any exchange.
-void NodeLink::notify_exchanges(bool is_connection_lost, const NodeConnection* connection) {
+void NodeLink::notify_exchanges(bool is_connection_lost) {
   for (const auto& [id, exchange] : absl::btree_map(exchanges_)) {
-    if (exchanges_.contains(id) && (connection == nullptr || exchange->connection_ == connection)) {
+    if (exchanges_.contains(id)) {
       exchange->observer_.handle_suspicion(is_connection_lost);
     }
   }
@@ -456,7 +332,6 @@ void NodeLink::check_silence() {
     notify_exchanges(/*is_connection_lost=*/false);
   } else if (probe_step_ == 0 && now < silence_start_time_ + get_probe_delay()) {
     schedule_silence_check(silence_start_time_ + get_probe_delay() - now);
-    check_direct_silence();
   } else if (probe_step_ == 0) {
     first_step_time_ = now;
     schedule_silence_check(step_duration, 1);
@@ -481,16 +356,14 @@ void NodeLink::check_silence() {
   }
 }
 
-// Replies on the threaded connection show that the node is alive, but not that the direct one is.
-void NodeLink::check_direct_silence() {
-  const Duration silence = pool_.get_time() - direct_silence_start_time_.value_or(pool_.get_time());
-  if (silence < get_probe_delay()) {
-    return;
+// The last time at which a part of a frame was seen to have arrived. On a slow link, one frame can
+// take longer than the connection's timeout.
+Instant NodeLink::poll_frame_progress(Instant now) {
+  const size_t bytes = dialer_.get_partial_frame_bytes();
+  if (std::exchange(partial_frame_bytes_, bytes) != bytes && bytes != 0) {
+    frame_progress_time_ = now;
   }
-  start_probing();
-  if (silence >= get_probe_delay() + get_probe_timeout() && &select_connection() == &threaded_) {
-    notify_exchanges(/*is_connection_lost=*/true, &direct_);
-  }
+  return frame_progress_time_;
 }
 
 bool NodeLink::reset_if_silent() {
@@ -498,12 +371,11 @@ bool NodeLink::reset_if_silent() {
   const bool is_probed = is_suspect() || probe_step_ > 2;
   const Instant now = pool_.get_time();
   if (!is_reply_due_ || !is_probed ||
-      now - std::max(silence_start_time_, poll_frame_progress(direct_, now)) <
-          get_connection_timeout()) {
+      now - std::max(silence_start_time_, poll_frame_progress(now)) < get_connection_timeout()) {
     return false;
   }
   count_rare_path<"client.connection_timeout">();
-  direct_.dialer.reset_connection();
+  dialer_.reset_connection();
   handle_close();
   return true;
 }

@@ -2,8 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <optional>
-
 #include "base/check.h"
 #include "client/node_pool.h"
 #include "health/delay_quantile.h"
@@ -13,23 +11,12 @@ namespace steadydisk {
 
 using SharedDigest = std::shared_ptr<const DirectoryDigest>;
 
-struct NodeConnection {
-  Dialer dialer;
-  // It ends with its connection, because a node that is rolled back sends no further one.
-  SharedDigest directory_digest;
-  size_t partial_frame_bytes = 0;  // At the last poll_frame_progress().
-  Instant frame_progress_time = Instant::min();
-};
-
-// NodePool's connections to one node, and that node's failure detector.
-//
-// A busy client also opens one connection on a network thread. Every probe uses the direct
-// connection, so neither a stalled thread nor the loss of its connection makes the node suspect.
+// NodePool's connection to one node, and that node's failure detector.
 //
 // While a reply is due, silence first causes a probe, then a probe of another node, and
 // then suspicion if any other node has been heard meanwhile. Each step is timed from the previous
 // one, so a client that was descheduled still gives the node time to answer. Meanwhile a
-// ConnectionProber may replace the direct connection. Only this node's round trips and the median
+// ConnectionProber may replace the connection. Only this node's round trips and the median
 // commit lengthen the steps, so no other node's faults do.
 class NodeLink {
  public:
@@ -43,7 +30,7 @@ class NodeLink {
   NodeHealth poll_health();
   void send_due_probe();
   void send_keepalive();
-  void send_echo(const Echo& echo) { direct_.dialer.send(echo); }
+  void send_echo(const Echo& echo) { dialer_.send(echo); }
 
  private:
   friend class Exchange;
@@ -53,29 +40,21 @@ class NodeLink {
   void start_probing();
   bool needs_padding() const;
   void probe_reference_node();
-  NodeConnection make_connection(Network& network, NodeConnection& connection,
-                                 Callback<const Error&> on_close);
-  NodeConnection& select_connection();
-  bool send_request(NodeConnection& connection, const Message& message);
-  bool send_message(NodeConnection& connection, const Message& message);
-  void handle_message(NodeConnection& connection, Message&& message);
+  bool send_request(const Message& message);
+  bool send_message(const Message& message);
+  void handle_message(Message&& message);
   void record_directory_digest(SharedDigest& digest, const Message& message) const;
   SharedDigest make_initial_digest() const;
-  void check_direct_silence();
   void handle_switch();
   void sample_round_trip(Instant now, Duration interval);
   void record_round_trip(uint64_t token);
   void handle_standby_message(const Message& message);
-  void reset_threaded_state();
-  void handle_threaded_close();
-  void check_threaded_silence();
-  void schedule_threaded_check(Duration delay, bool is_pinged);
   void handle_probe_reply(uint64_t token);
   void handle_close();
-  // A null `connection` stands for both.
-  void notify_exchanges(bool is_connection_lost, const NodeConnection* connection = nullptr);
+  void notify_exchanges(bool is_connection_lost);
   void schedule_silence_check(Duration delay, uint32_t probe_step = 0);
   void check_silence();
+  Instant poll_frame_progress(Instant now);
   bool reset_if_silent();
   Duration get_probe_delay() const;
   Duration get_typical_timeout() const;
@@ -84,17 +63,13 @@ class NodeLink {
 
   NodePool& pool_;
   const NodeEstimate& estimate_;
-  NodeConnection direct_;
+  Dialer dialer_;
+  // It ends with its connection, because a node that is rolled back sends no further one.
+  SharedDigest directory_digest_;
+  size_t partial_frame_bytes_ = 0;  // At the last poll_frame_progress().
+  Instant frame_progress_time_ = Instant::min();
   ConnectionProber prober_;
   SharedDigest standby_digest_;
-  // Set while a reply on `direct_` is due.
-  std::optional<Instant> direct_silence_start_time_;
-  NodeConnection threaded_;  // It never connects in a process without network threads.
-  bool is_threaded_usable_ = false;
-  bool is_threaded_pinged_ = false;
-  // Set while a reply on `threaded_` is due.
-  std::optional<Instant> threaded_silence_start_time_;
-  Timer threaded_timer_{pool_.runtime_.loop};
   uint32_t address_hash_ = 0;
   absl::btree_map<uint64_t, Exchange*> exchanges_;  // By the id of an open exchange.
 

@@ -61,7 +61,6 @@ void Exchange::open(NodeId node_id) {
   close();
   id_ = pool_.next_exchange_id_++;
   link_ = &pool_.get_link(node_id);
-  connection_ = &link_->select_connection();
   link_->exchanges_.emplace(id_, this);
 }
 
@@ -77,18 +76,14 @@ bool Exchange::may_have_reply_in_transit() const {
   return link_ != nullptr && link_->answered_probe_time_ < send_time_ + kMaxPromptReplyDelay;
 }
 
-bool Exchange::can_offload() {
-  return connection_ == &link_->direct_ && &link_->select_connection() != connection_;
-}
-
 const std::shared_ptr<const DirectoryDigest>& Exchange::get_directory_digest() const {
-  return connection_->directory_digest;
+  return link_->directory_digest_;
 }
 
 bool Exchange::send(const Message& message) {
   send_time_ = pool_.get_time();
   STEADYDISK_CHECK(is_open(), "message_type={}", message.index());
-  return link_->send_request(*connection_, message);
+  return link_->send_request(message);
 }
 
 }  // namespace steadydisk

@@ -17,7 +17,6 @@ namespace steadydisk {
 
 class HandshakeBudget;
 class NodeLink;
-struct NodeConnection;
 
 struct NodeHealth {
   bool is_suspect = false;
@@ -131,8 +130,6 @@ class Exchange {
   // True until the node has answered a probe that would follow a prompt reply to the last send().
   // A repeated request would only queue behind that reply.
   bool may_have_reply_in_transit() const;
-  // True if open() would now move this open exchange to a network thread.
-  bool can_offload();
 
   // The last one on the exchange's connection, or else one that has only the dialed address.
   // The exchange must be open.
@@ -152,7 +149,6 @@ class Exchange {
   NodePool& pool_;
   Observer& observer_;
   NodeLink* link_ = nullptr;
-  NodeConnection* connection_ = nullptr;  // Carries all requests until close(), and so orders them.
   uint64_t id_ = 0;
   Instant send_time_;
 };

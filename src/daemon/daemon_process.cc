@@ -80,36 +80,13 @@ Result<SecureThread*> DaemonProcess::start_thread(std::string name,
       });
 }
 
-Result<> DaemonProcess::start_network_threads(size_t thread_count, const DaemonSecurity& security) {
-  if (thread_count == 0 || has_network_profile()) {
-    return {};
-  }
-  std::vector<NetworkThread> network_threads;
-  while (network_threads.size() < thread_count) {
-    auto thread = SecureThread::start_thread(
-        {.loop = loop_->get_options(), .credential = security.credential});
-    if (!thread) {
-      return tl::unexpected(thread.error());
-    }
-    network_threads.push_back(threads_.emplace_back(std::move(*thread))->get_network_thread());
-  }
-  threaded_network_.emplace(*loop_, std::move(network_threads));
-  return start_reply_thread([this] { return threaded_network_->should_offload_replies(); });
-}
-
 Result<> DaemonProcess::start_reply_thread(std::function<bool()> should_offload) {
-  return SecureThread::start_thread({.loop = loop_->get_options()})
+  return SecureThread::start_thread({.name = "replies", .loop = loop_->get_options()})
       .map([&](std::unique_ptr<SecureThread> thread) {
         UringEventLoop& thread_loop = threads_.emplace_back(std::move(thread))->get_loop();
         loop_->set_send_offloader(
             send_offloader_.emplace(*loop_, thread_loop, std::move(should_offload)));
       });
-}
-
-Runtime DaemonProcess::get_runtime() {
-  Runtime runtime = runtime_.get_runtime();
-  runtime.threaded_network = threaded_network_ ? &*threaded_network_ : nullptr;
-  return runtime;
 }
 
 void DaemonProcess::set_network_fault_active(bool is_active) {

@@ -36,13 +36,10 @@ class DaemonProcess {
   // The thread has the process's settings, and lasts as long as this object. It models a link of
   // its own if there is a network profile.
   Result<SecureThread*> start_thread(std::string name, const DaemonSecurity& security);
-  // Later results of get_runtime() have a ThreadedNetwork, unless `thread_count` is zero or there
-  // is a network profile, which models one link. One more thread sends the replies of Unix sockets.
-  Result<> start_network_threads(size_t thread_count, const DaemonSecurity& security);
   // Starts a thread that sends the replies of Unix sockets while `should_offload` returns true.
   Result<> start_reply_thread(std::function<bool()> should_offload);
   bool has_network_profile() const { return network_profile_ != NetworkProfile(); }
-  Runtime get_runtime();
+  Runtime get_runtime() { return runtime_.get_runtime(); }
   // The network below TLS.
   Network& get_transport() { return runtime_.get_transport(); }
 
@@ -68,7 +65,6 @@ class DaemonProcess {
   SecureRuntime runtime_;
   std::optional<SendOffloader> send_offloader_;
   std::vector<std::unique_ptr<SecureThread>> threads_;
-  std::optional<ThreadedNetwork> threaded_network_;
   Result<> result_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -23,6 +22,7 @@
 #include "gateway/group/spread_policy.h"
 #include "posix/descriptor.h"
 #include "posix/files.h"
+#include "posix/processor_count.h"
 #include "reload/reload_socket.h"
 #include "reload/successor.h"
 #include "uring/atomic_state_file.h"
@@ -101,7 +101,13 @@ void replace_process_stamp(const std::filesystem::path& path, GatewayOptions& op
 }
 
 constexpr uint64_t kMaxThreadCount = 16;
-constexpr uint64_t kMaxNetworkThreadCount = 16;
+
+// A single other loop would only take over the control loop's work, and a disk of up to 64 GiB has
+// eight groups. See journal/gateway-loops.md.
+uint64_t get_default_thread_count() {
+  const size_t cpu_count = read_processor_count();
+  return cpu_count < 4 ? 1 : 1 + std::clamp<size_t>(cpu_count / 4, 2, 8);
+}
 
 // A loop notices that it was paused only by an overdue timer. Without this one, the requests that
 // arrive while an idle gateway is paused would not count as late.
@@ -159,13 +165,6 @@ Result<ExclusiveResources> inherit_resources(reload::Successor& successor,
 
 }  // namespace
 
-// The offloaded work about equals what the main thread keeps. See journal/gateway-threads.md.
-uint64_t get_default_network_thread_count() {
-  cpu_set_t cpus{};
-  sched_getaffinity(0, sizeof(cpus), &cpus);
-  return std::min(CPU_COUNT(&cpus) / 4, 2);
-}
-
 void GatewayDaemon::add_settings(SettingTable& table) {
   table.add_setting("name", gateway.name, "Unique among the gateways; default: the hostname");
   table.add_setting("managers", gateway.manager_addresses, "HOST:PORT of each manager",
@@ -180,10 +179,10 @@ void GatewayDaemon::add_settings(SettingTable& table) {
   table.add_setting("audit_log", audit_log_path,
                     "File that records each opening of an export; default: standard error");
   table.add_setting("threads", thread_count,
-                    "Event loops that execute the requests of a busy gateway; default: 1");
+                    "Event loops that execute the requests of a busy gateway; default: from 3 to "
+                    "9, or 1 with fewer than 4 CPUs");
   table.add_setting("network_threads", network_thread_count,
-                    "Threads for the node connections of a busy gateway; default: one for each 4 "
-                    "CPUs, at most 2");
+                    "Deprecated: 0 makes threads default to 1, and other values have no effect");
   table.add_setting("alternate_loops", alternates_loops,
                     "Test only: move any load between the loops every few milliseconds");
   table.add_setting(
@@ -216,17 +215,16 @@ Result<> GatewayDaemon::run_daemon() {
 
 Result<> GatewayDaemon::start_threads(DaemonProcess& process, const DaemonSecurity& security,
                                       SpreadPolicy& policy) {
-  if (thread_count == 0 || thread_count > kMaxThreadCount) {
-    return make_error(ErrorCode::kInvalidArgument, "threads={} is not between 1 and {}",
-                      thread_count, kMaxThreadCount);
+  if (thread_count > kMaxThreadCount) {
+    return make_error(ErrorCode::kInvalidArgument, "threads={} is above {}", thread_count,
+                      kMaxThreadCount);
   }
-  if (network_thread_count > kMaxNetworkThreadCount) {
-    return make_error(ErrorCode::kInvalidArgument, "network_threads={} is above {}",
-                      network_thread_count, kMaxNetworkThreadCount);
+  if (thread_count == 0) {
+    thread_count = network_thread_count == 0 ? 1 : get_default_thread_count();
   }
   // A network profile models one link, which threads cannot share.
   if (thread_count == 1 || process.has_network_profile()) {
-    return process.start_network_threads(network_thread_count, security);
+    return {};
   }
   gateway.spread_policy = &policy;
   while (gateway.request_threads.size() + 1 < thread_count) {

@@ -7,8 +7,6 @@
 
 namespace steadydisk {
 
-uint64_t get_default_network_thread_count();
-
 struct GatewayDaemon {
   DaemonConfig daemon;
   std::filesystem::path data_directory;
@@ -16,8 +14,8 @@ struct GatewayDaemon {
   std::filesystem::path nbd_socket;
   std::string nbd_tcp_address;
   std::filesystem::path vhost_user_directory;
-  uint64_t thread_count = 1;
-  uint64_t network_thread_count = get_default_network_thread_count();
+  uint64_t thread_count = 0;  // Zero selects the default.
+  uint64_t network_thread_count = 1;
   bool alternates_loops = false;
   bool takes_over = false;
   bool detaches = false;

@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "io/loop_thread.h"
-#include "io/threaded_network.h"
 #include "tls/secure_runtime.h"
 
 namespace steadydisk {
@@ -12,7 +11,7 @@ namespace steadydisk {
 class SecureThread final : public LoopThread {
  public:
   struct Options {
-    std::string name = "network";  // At most 15 bytes.
+    std::string name = "loop";  // At most 15 bytes.
     EventLoopOptions loop;
     // The arguments of SecureRuntime.
     tls::Credential::Pointer credential;
@@ -27,7 +26,6 @@ class SecureThread final : public LoopThread {
 
   // Other threads may use only post() of the result.
   UringEventLoop& get_loop() const { return *loop_; }
-  NetworkThread get_network_thread() const { return {*loop_, runtime_->get_runtime().network}; }
   // It takes effect later. The options must have had a profile.
   void set_network_profile(const NetworkProfile& profile);
 

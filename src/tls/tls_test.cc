@@ -6,7 +6,6 @@
 #include "posix/files.h"
 #include "tls/certificate_authority.h"
 #include "tls/secure_runtime.h"
-#include "tls/secure_thread.h"
 
 namespace steadydisk::tls {
 namespace {
@@ -126,52 +125,6 @@ class TlsTest : public testing::Test {
   std::list<Endpoint> servers;
   std::list<Endpoint> clients;
 };
-
-TEST_F(TlsTest, NetworkThreadsCarryBothDirectionsInOrderAndReportCloses) {
-  const Credential::Pointer credential = issue_and_load(PeerRole::kGateway, "client");
-  const auto first_thread = SecureThread::start_thread({.credential = credential}).value();
-  const auto second_thread = SecureThread::start_thread({.credential = credential}).value();
-  ThreadedNetwork network(
-      *loop, {first_thread->get_network_thread(), second_thread->get_network_thread()});
-  std::list<Endpoint> endpoints;
-  while (endpoints.size() < 4) {
-    endpoints.emplace_back(network.connect(listener->get_address()));
-    run_until([&] { return servers.size() == endpoints.size(); });
-    servers.back().on_data = [&server = servers.back()] {
-      server.send_text(std::exchange(server.received, ""));
-    };
-  }
-  Random random(1);
-  std::string expected;
-  for (int index = 0; index < 200; ++index) {
-    const std::string text(random.draw_below(index % 4 == 0 ? 100'000 : 300),
-                           static_cast<char>(index));
-    const std::string label = std::to_string(index);
-    for (const Endpoint& endpoint : endpoints) {
-      endpoint.connection->send(std::as_bytes(std::span(label)));
-      endpoint.connection->send(Buffer::copy_from(std::as_bytes(std::span(text))));
-      endpoint.connection->send(std::as_bytes(std::span(label).first(index % 2)));
-    }
-    run_until([&] { return endpoints.front().received.size() >= expected.size(); });
-    expected.append(label).append(text).append(label, 0, index % 2);
-  }
-  for (const Endpoint& endpoint : endpoints) {
-    run_until([&] {
-      return endpoint.received.size() >= expected.size() &&
-             endpoint.connection->get_queued_bytes() == 0;
-    });
-    EXPECT_TRUE(endpoint.received == expected);
-  }
-
-  servers.front().send_text("last");
-  run_until([&] { return endpoints.front().received.ends_with("last"); });
-  servers.pop_front();
-  EXPECT_NE(wait_for_error(endpoints.front()), "");
-  endpoints.back().on_data = [&] { endpoints.back().connection.reset(); };
-  endpoints.back().send_text(expected);
-  EXPECT_NE(wait_for_error(servers.back()), "");
-  EXPECT_EQ(endpoints.back().error, "");
-}
 
 TEST_F(TlsTest, CarriesSendsOfEverySizeThroughPauses) {
   Endpoint& client = connect_client();

@@ -272,21 +272,12 @@ bool NodeHost::repair_host(const Error& error) {
 
 void GatewayHost::create_daemon() {
   get_process().set_identity({PeerRole::kGateway, get_name()});
-  Runtime runtime = get_runtime();
-  if (const size_t thread_count = get_environment().scenario.gateway_thread_count;
-      thread_count > 0) {
-    // Simulated work takes no time. These thresholds start or stop offloading in every window.
-    constexpr OffloadThresholds kAlternating{.start_utilization = 0, .stop_utilization = 2};
-    runtime.threaded_network =
-        &network_threads_.emplace(get_process(), runtime.network, thread_count, kAlternating)
-             .network;
-  }
   std::vector<LoopThread*> request_threads;
   while (request_threads.size() < get_environment().scenario.gateway_loop_count) {
     request_threads.push_back(&get_thread(request_threads.size()));
   }
   spread_policy_.emplace(get_process(), SpreadPolicy::make_alternating_options());
-  gateway_ = start_gateway(runtime, state_file_,
+  gateway_ = start_gateway(get_runtime(), state_file_,
                            GatewayOptions{.name = get_name(),
                                           .manager_addresses = get_environment().manager_addresses,
                                           .location = get_location(),
@@ -304,7 +295,6 @@ void GatewayHost::destroy_daemon(CrashKind kind) {
     on_crash();
   }
   gateway_.reset();
-  network_threads_.reset();
 }
 
 bool GatewayHost::repair_host(const Error&) {

@@ -20,7 +20,6 @@
 #include "simio/simulated_etcd.h"
 #include "simio/simulated_loop_thread.h"
 #include "simio/simulated_state_file.h"
-#include "simio/simulated_thread.h"
 
 namespace steadydisk::sim {
 
@@ -177,7 +176,6 @@ class GatewayHost final : public Host {
 
   SimulatedStateFile state_file_{get_process()};
   MemoryKeyCache key_cache_;
-  std::optional<SimulatedNetworkThreads> network_threads_;
   std::optional<SpreadPolicy> spread_policy_;
   std::unique_ptr<Gateway> gateway_;
   std::vector<Callback<>> crash_handlers_;

@@ -202,13 +202,9 @@ Scenario draw_scenario(Random& random, const FeatureSet& required_features) {
   if (random.draw_chance(0.5)) {
     scenario.layout = {kSmallStripeSize};
   }
-  scenario.gateway_thread_count = draw_one_of(random, {0, 0, 1, 3});
+  scenario.gateway_loop_count = draw_one_of(random, {0, 1, 3, 4});
   if (random.draw_chance(kEncryptionProbability)) {
     scenario.features.insert(Feature::kEncryption);
-  }
-  if (random.draw_chance(0.5)) {
-    scenario.gateway_thread_count = 0;
-    scenario.gateway_loop_count = draw_one_of(random, {1, 3, 4});
   }
   // A sharded node joins only after an upgrade. The growth of nearly full stores needs equal
   // shares.
@@ -237,8 +233,7 @@ std::string format_scenario(const Scenario& scenario) {
       " clones={} reverts={} migrates={} resizes={} regroups={} stripe_size_bytes={}",
       scenario.clones_volumes, scenario.reverts_volumes, scenario.migrates_volumes,
       scenario.resizes_volumes, scenario.regroups_volumes, scenario.layout.stripe_size_bytes);
-  text += fmt::format(" gateway_threads={} gateway_loops={}", scenario.gateway_thread_count,
-                      scenario.gateway_loop_count);
+  text += fmt::format(" gateway_loops={}", scenario.gateway_loop_count);
   if (scenario.has_feature(Feature::kShards)) {
     text += fmt::format(" shard_count={} node_threads={}", scenario.shard_count,
                         scenario.node_thread_count);

@@ -99,8 +99,7 @@ struct Scenario {
 
   size_t volume_set_count = 1;
   size_t max_region_blocks = 1;
-  size_t gateway_thread_count = 0;  // Of network threads.
-  size_t gateway_loop_count = 0;    // Of request loops beside the control loop.
+  size_t gateway_loop_count = 0;  // Of request loops beside the control loop.
   size_t clients_per_gateway = 1;
   size_t queue_depth = 1;
   size_t max_burst_requests = 1;

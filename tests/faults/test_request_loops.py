@@ -1,4 +1,4 @@
-"""Faults while a gateway's requests use its network threads."""
+"""Faults while a gateway's requests use its request loops."""
 
 import contextlib
 import os
@@ -18,18 +18,18 @@ from support.cluster import MIB, Cluster, wait_until
 VOLUME_BYTES = 32 * MIB
 
 pytestmark = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4,
-                                reason="no network thread by default")
+                                reason="no request loop by default")
 
 
-def get_network_thread_ticks(pid: int) -> int:
-    """Returns the CPU time of the network threads of the process `pid`, in clock ticks."""
+def get_request_loop_ticks(pid: int) -> int:
+    """Returns the CPU time of the request loops of the process `pid`, in clock ticks."""
     rows = [path.read_text().split() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
-    return sum(int(row[13]) + int(row[14]) for row in rows if row[1] == "(network)")
+    return sum(int(row[13]) + int(row[14]) for row in rows if row[1] == "(requests)")
 
 
 @contextlib.contextmanager
 def run_bulk_load(cluster: Cluster) -> Iterator[Callable[[], None]]:
-    """Yields a function that waits until the network threads of gateway-0 carry requests."""
+    """Yields a function that waits until the request loops of gateway-0 carry requests."""
     is_stopped = Event()
     cluster.create_attached_volume("disk", VOLUME_BYTES)
     pid = cluster.get_processes()["gateway-0"]["pid"]
@@ -41,7 +41,7 @@ def run_bulk_load(cluster: Cluster) -> Iterator[Callable[[], None]]:
             cluster.assert_contents("disk", data)
 
     def wait_for_offloading() -> None:
-        expected_ticks = get_network_thread_ticks(pid) + 30
+        expected_ticks = get_request_loop_ticks(pid) + 30
 
         def deschedule_gateway() -> bool:
             # A descheduled loop counts as busy, so this also works on a fast machine.
@@ -51,9 +51,9 @@ def run_bulk_load(cluster: Cluster) -> Iterator[Callable[[], None]]:
                 time.sleep(pause_seconds)
                 os.kill(pid, signal.SIGCONT)
                 time.sleep(0.004)
-            return load.done() or get_network_thread_ticks(pid) >= expected_ticks
+            return load.done() or get_request_loop_ticks(pid) >= expected_ticks
 
-        wait_until(deschedule_gateway, "the network threads to carry requests")
+        wait_until(deschedule_gateway, "the request loops to carry requests")
 
     with ThreadPoolExecutor() as executor:
         load = executor.submit(write_and_verify)
