@@ -383,15 +383,18 @@ def test_format_destroys_data_only_with_erase(tmp_path, offset):
     assert_failure(run_steadydisk("format", path, check=False), "holds a steadydisk store")
 
 
-def test_format_reports_only_the_size_that_the_store_uses(tmp_path):
+@pytest.mark.parametrize("options, expected_sizes", [
+    (["--shards", 1], ((16 << 40) - 4096, (14 << 40) + 4096)), ([], (30 << 40, 0))])
+def test_format_reports_only_the_size_that_the_store_uses(tmp_path, options, expected_sizes):
     # A sparse file in memory, because ext4 has no file above 16 TiB.
     with os.fdopen(os.memfd_create("device"), "wb") as device:
         device.truncate(30 << 40)
-        output = run_steadydisk("format", f"/proc/{os.getpid()}/fd/{device.fileno()}", "--json")
+        output = run_steadydisk("format", f"/proc/{os.getpid()}/fd/{device.fileno()}", *options,
+                                "--json")
     sizes = json.loads(output.stdout)
-    assert (sizes["size_bytes"], sizes["unused_bytes"]) == ((16 << 40) - 4096, (14 << 40) + 4096)
-    assert_failure(run_steadydisk("format", tmp_path / "file", "--size", "30T", check=False),
-                   "at most 16 TiB")
+    assert (sizes["size_bytes"], sizes["unused_bytes"]) == expected_sizes
+    assert_failure(run_steadydisk("format", tmp_path / "file", "--size", "513T", check=False),
+                   "at most 512 TiB")
 
 
 def test_node_never_formats_a_device(tmp_path):
