@@ -61,9 +61,9 @@ void SpreadPolicy::add_loops(const Load& load) {
   } else if (load.control_utilization >= options_.start_utilization ||
              load.bytes_per_second >= options_.start_bytes_per_second) {
     const bool has_stopped_too_early = totals_.time - change_time_ < 2 * options_.stop_window;
-    hold_time_ = has_stopped_too_early
-                     ? std::clamp(4 * hold_time_, options_.stop_window, options_.max_hold_time)
-                     : options_.stop_window;
+    hold_time_ = has_stopped_too_early ? std::max(std::min(4 * hold_time_, options_.max_hold_time),
+                                                  options_.stop_window)
+                                       : options_.stop_window;
     used_loop_count_ = std::min(kMinUsedLoopCount, loop_count_);
     is_control_loop_busy_ = false;
     change_time_ = totals_.time;
