@@ -360,3 +360,42 @@ Emulated rebuilds take no time.
 
 In an idle `cluster up --managers 2` with six nodes, the leader uses 0.8% of a core and the standby
 0.2%, measured over 10 s on the same cores. The target is under 1%.
+
+## Release 0.3.0
+
+The daemons of commit `464b285e`, with TLS on 32 EPYC cores. A run marked ‡ lost over 0.1 cores to the hypervisor.
+
+`steadydisk bench storm --no-baselines`: 12 nodes and 360 disks at 60,000 IOPS. One node stops for good while every disk
+is snapshotted. Three runs alternated with release 0.2.1, and both releases were pinned to cores.
+
+| | 0.3.0 | 0.2.1 | Target |
+| --- | --- | --- | --- |
+| Idle write p50, ms | 0.85, 0.70, 0.65 | 1.44‡, 1.27, 1.14 | |
+| Idle write p99, ms | 2.05, 1.47, 1.96 | 4.96‡, 2.58, 9.46 | |
+| Storm write p99, ms | 1.94, **1.54**, 3.91 | 3.54‡, 2.02, 9.80 | ≤ 0.7 × 0.2.1 |
+| Storm / idle, write p99 | 0.95, 1.05, **2.00** | 0.71‡, 0.79, 1.04 | ≤ 1.15; P5 < 3 |
+| Rebuild interval / idle, write p99 | 1.01, **1.31, 1.34** | 0.90‡, 0.88, 1.31 | ≤ 1.25; P5 < 3 |
+| Storm / idle, read p99 | 0.84, 0.91, **1.73** | 0.57‡, 0.66, 0.90 | ≤ 1.25 |
+| Worst second / idle, write p99 | 1.71, 1.65, **4.80** | 1.27‡, 1.22, 12.2 | ≤ 2.5 |
+| Storm write p99.99, ms | **7.6**, 4.8, **12.3** | 11.1‡, 7.1, 148 | ≤ 5 |
+| Longest write in the storm, ms | 11.5, 10.1, 23.6 | 24.5‡, 15.5, 284 | |
+| Late writes per million, idle | **28**, 0, **24** | 507‡, 2.2, 8,986 | ≤ 1 |
+| Late writes per million, storm | **12, 1.1, 365** | 142‡, 81, 9,646 | ≤ 1 |
+| Late writes from the failure to the end of the rebuild | 0, 0, 0 | 125‡, 65, 6,839 | |
+| Rebuild, s | 11.0, 8.4, 8.3 | 11.0‡, 8.8, 10.4 | ≤ 15 |
+| Rebuild, MB/s per survivor | **25, 33, 33** | 25‡, 31, 26 | ≥ 35 |
+
+The machine was noisy: in the first and third pair, threads of both releases stalled in the idle phase too, which also
+flatters the ratios. The second pair is the quietest, with a storm p99 of 0.76 times that of 0.2.1. Most late writes follow
+[pauses of a busy thread](loop-stalls.md), and the rebuild is limited by the nodes'
+[idle CPU time](thread-headroom.md). The baselines without load and without TLS were not run.
+
+| Scenario | Result | Target |
+| --- | --- | --- |
+| One disk in a closed loop, on 12 nodes without a profile | **118,000, 109,000, 121,000 IOPS**, alternating with 55,000, 51,000, 54,000 of 0.2.1 | 3× |
+| One disk's 1 MiB reads; writes | At least 1,370; 1,028 MiB/s, which is 2.0 to 2.4× 0.2.1 in each pair | 2× |
+| `overload`‡ | Goodput of 131,000 IOPS, or **79%** of the peak, and **66%** with a node dead. Quiet disks' write p99 of 10.2 ms, against 6.0 ms idle. | 90% and 75%; ≤ 2× |
+| `burst`‡ | Write p99 of **292 ms** in the bursts | ≤ 3 ms |
+| [`failover`](latency-under-failures.md) | The median trial's longest write took 5.9 to 7.9 ms. | ≤ 10 ms |
+
+The `failover` row is from a development commit.

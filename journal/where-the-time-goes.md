@@ -1,5 +1,35 @@
 # Where the time goes in `storm`
 
+## Release 0.5.0
+
+**The rebuild takes 7.1 s, where the devices need 1.0 s.** Release 0.4.0 took 7.7 s. These are three runs of commit `fa35bd0f`, alternating with 0.4.0, with TLS and default settings on one 32-core EPYC VM.
+The size is that of the earlier table below. Figures are the median, with the range in parentheses, and times count from the failure. No phase of this commit lost over 0.003 cores to the hypervisor.
+[Performance](../docs/reference/performance.md#storm) has every run. **No profiler ran,** so only the benchmark's own output is new.
+
+| | Rebuild of 3.0 GB | Snapshots of 360 volumes | One write | One read |
+| --- | --- | --- | --- | --- |
+| **Time** | **7.08 s** (6.59 to 7.22). 0.4.0: 7.69 s (7.57 to 8.67). | **2.43 s** (2.42 to 2.44) | See below | See below |
+| **Limit** | [1.0 s](faster-rebuilds.md#where-the-time-goes): 62% of a device is idle, and a byte takes 2.3 ns of it. 1.6 s with `node_timeout`. | About 0.16 s, [as before](#the-limits) | p50 0.38 ms, p99 0.59 ms, as before | p99 0.22 ms, as before |
+| **Time / limit** | 7, or 4.4 | 15 | Idle 1.8 and 2.4. In the rebuild 2.0 and 2.8. | Idle 4.1. In the rebuild 3.9. |
+| **Half finished**, or the typical request | Half of the bytes, not of the nodes: 3.80 s (3.59 to 4.02). 0.4.0: 4.28 s. | Not measured | Idle 0.68 ms (0.63 to 0.73). In the rebuild 0.75 ms (0.72 to 0.77). | Not recorded |
+| **90% finished** | 90% of the bytes: 6.28 s (5.79 to 6.37). 0.4.0: 6.76 s. | Not measured | | |
+| **The last finished**, or the slowest 1% | 7.08 s | 2.43 s | Idle 1.39 ms (1.21 to 1.59). In the rebuild **1.65 ms** (1.63 to 1.83). | Idle 0.90 ms (0.74 to 1.07). In the rebuild 0.86 ms (0.81 to 0.95). |
+| **Long tail** | 0.80 s (0.71 to 0.94), of which about 0.6 s is the last tenth at the earlier rate | Not measured | The longest write of a storm took 7.2 to 8.3 ms. | The longest took 8 to 21 ms. |
+| **Computing** | The whole machine had 19.3 to 19.4 busy cores, with polling and the load generator. In [an earlier trace](faster-rebuilds.md#where-the-time-goes), a survivor's thread was 63% busy before the failure, and 88% in the fills. | Not measured | | Reads have no stages. |
+| **Sending** | Not measured | Not measured | Histogram buckets of the storm phase, p50 and p99: to the primary and back 0.11 and 0.46 ms; to a follower and back 0.16 and 0.52 ms | |
+| **On disk** | Not measured. The devices transferred 10.2 bytes for each client byte, against 8.6 when idle. | Not measured | p50 0.39 ms, p99 0.66 ms | |
+| **Waiting** | 0.63 s (0.55 to 0.70) for failure detection. The pacer's limit was not sampled. | Unchanged, so presumably still the manager's 1,200 groups a second | Under 0.02 ms in the gateway's queue at p99 | |
+| **Why the last were last** | Not measured. The rate is nearly constant, so the tail is not the problem. | Not measured | No write was late, and no one stage dominates the p99. | Not measured |
+
+Half of 0.4.0's time is missed, and the write p99 in the rebuild was 4 to 8% higher in each pair. The nodes' [thread time](faster-rebuilds.md#what-stands-in-the-way) still stands in the way.
+
+One pair of `overload` runs followed the first pair of storms. Goodput was 188,000 IOPS against 0.4.0's 207,000, and 191,000 against 212,000 with a node dead, at the same peak and the same latency of the quiet disks.
+Two [small pairs](failure-detection.md#real-processes) had been 1 and 6% lower. Repeat it, and then bisect.
+
+## The profile of commit `b930134b`
+
+The rest of this entry describes that commit, which precedes release 0.5.0.
+
 **The rebuild takes 10.1 s, where the devices need 0.8 s.** It has almost no long tail. The nodes' threads are busy: foreground requests take two thirds of their time, and the rebuild is
 paced to half of the rest. The snapshots wait for the manager's rate limit. Half of a write's latency is the device.
 
@@ -27,7 +57,7 @@ verified, and no run lost over 0.08 cores to the hypervisor.
 The six rebuilds took 11.8, 10.4, 9.3, 9.0, 11.5 and 9.8 s. Their write p99 was 1.28, 1.57, 1.68, 1.48, 1.78 and 2.11 times idle. So P5 held, and **every run missed the targets of 1.25 times and of 35 MB/s for
 each survivor**. Late writes were about 36 per million when idle and 95 in the storm, against a target of one.
 
-Release 0.3.0 had [1.01 to 1.34 times idle](../docs/reference/performance.md#storm) on another VM. No run here was of that release or without the sampler, so the difference may come from the
+Release 0.3.0 had [1.01 to 1.34 times idle](earlier-figures.md#release-030) on another VM. No run here was of that release or without the sampler, so the difference may come from the
 machine, the sampler or the code. The second, fourth and sixth runs also had `perf`, and three of the four highest rebuild p99s.
 
 ## Method
