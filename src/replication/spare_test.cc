@@ -109,7 +109,7 @@ TEST_F(SpareTest, PrimaryWithoutADurablePromiseLosesNoSecuredWrite) {
   ASSERT_TRUE(write_block(2, 1, 7));
   world.run_for(300ms);
   isolated_ids = {3};
-  const bool is_acknowledged = static_cast<bool>(write_block(2, 0, 2));
+  const bool is_acknowledged = write_block(2, 0, 2);
   discard_pending_writes(2);
   get_member(1).lose_power();
   deliver_all_messages();

@@ -318,7 +318,8 @@ TEST_F(LargeStoreTest, LoneWritesCostAtMost160PercentAlsoAfterSnapshot) {
     commit_operation(SnapshotUpdate{epoch, {{1, epoch + 1}}});
   }
   ASSERT_TRUE(restart_store());
-  EXPECT_TRUE(has_data({0, 32}, 1, *get_replica().get_applied_state().find_snapshot(1)));
+  const LogIndex snapshot_index = *get_replica().get_applied_state().find_snapshot(1);
+  EXPECT_TRUE(has_data({0, 32}, 1, snapshot_index));
   EXPECT_TRUE(has_data({0, 32}, 2));
 }
 

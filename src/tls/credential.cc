@@ -41,7 +41,7 @@ int verify_chain(SSL_CTX* context, X509* certificate, STACK_OF(X509) * intermedi
 // Peers would refuse the certificate for the same reason, with less detail.
 Result<> verify_own_certificate(SSL_CTX* context, const CertificateInfo& info) {
   STACK_OF(X509)* intermediates = nullptr;
-  SSL_CTX_get0_chain_certs(context, &intermediates);
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
   if (const int error = verify_chain(context, SSL_CTX_get0_certificate(context), intermediates, 0);
       error != X509_V_OK) {
     return make_error(ErrorCode::kFailedPrecondition, "{} (expiry={}, checked against {})",

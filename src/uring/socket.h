@@ -11,7 +11,7 @@
 #include "uring/socket_address.h"
 #include "uring/uring_event_loop.h"
 
-struct io_uring_cqe;
+struct io_uring_cqe;  // NOLINT(readability-identifier-naming): of liburing.
 
 namespace steadydisk {
 

@@ -536,7 +536,7 @@ void ClusterState::prefetch_groups(std::span<const GroupId> ids) const {
   }
   for (const GroupEntry* group : groups) {
     prefetch_object(*group->volume);
-    __builtin_prefetch(group->record.voters().data());
+    __builtin_prefetch(static_cast<const void*>(group->record.voters().data()));
     prefetch_object(group->record.spare());
   }
   for (const GroupEntry* group : groups) {
