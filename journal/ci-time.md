@@ -15,6 +15,22 @@ A cold run was estimated at 1,000 core-minutes, of which clang-tidy had 390, so 
 
 Ten checks that only version 22 has are off, because they flagged correct code. Its other new checks are on.
 
+## Result
+
+No run was timed whole on an idle machine. These stages ran beside each other and beside other builds, with partly filled caches.
+
+| Stage | Seconds |
+| --- | --- |
+| `system` | 903; 915 |
+| `release` | 557, and 209 with a full cache |
+| `lint` | 845 at the lowest priority, and 45 with a full cache |
+| `asan` | 1,553, with 12 test jobs. A shard of the simulator's scenarios takes about nine minutes. |
+| `tsan` | 449, after two minutes of its build |
+| `fuzz` | 774, at the lowest priority |
+
+The disk's use rose by 30 GB at its peak, with other builds. **Both targets are therefore probably missed.** The sanitizers' lane is the longest, since its three stages run in
+sequence. More shards of the scenarios, started first, and a lane for `tsan` and `fuzz` are untried.
+
 ## Wrong guesses
 
 - Starting every test of over 30 s first put 14 large clusters on the disk at once, which took 32 GB. Only the six longest start first now.
